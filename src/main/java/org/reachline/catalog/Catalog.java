@@ -1,0 +1,45 @@
+package org.reachline.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.transport.Peer;
+
+/**
+ * A replicated, ordered map, used on the member that leads it. Thread-safe.
+ *
+ * <p>Only the leader reads and writes, through a {@link Lead}. A write that completes is never lost.
+ */
+public interface Catalog {
+    /** Returns this member's lead, if it leads and has applied every write of earlier leaders. */
+    Optional<Lead> lead();
+
+    /** Returns the member that this one believes to lead. */
+    Optional<Peer> leader();
+
+    List<Peer> members();
+
+    /** One unbroken period of leadership. Once it has ended, or a write has failed, all its futures fail. */
+    interface Lead {
+        /** Is greater than the term of every earlier lead. */
+        long term();
+
+        /** Completes when this lead has ended. */
+        CompletableFuture<Void> ended();
+
+        /** Reads this member's copy, which holds every completed write. It is current if {@link #confirm} succeeds. */
+        Optional<byte[]> get(String key);
+
+        /** Reads like {@link #get}, all keys with a prefix. */
+        SortedMap<String, byte[]> scan(String prefix);
+
+        /** Completes once a majority has confirmed, after this call, that this lead stands. */
+        CompletableFuture<Void> confirm();
+
+        /** Applies all changes or none, in the order of the calls. After a failure the changes may still apply. */
+        CompletableFuture<Void> write(Map<String, byte[]> puts, Set<String> deletes);
+    }
+}

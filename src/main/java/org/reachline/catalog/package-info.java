@@ -1,0 +1,2 @@
+/** The replicated record of jobs, results and checkpoints. */
+package org.reachline.catalog;

@@ -1,0 +1,20 @@
+package org.reachline.explore;
+
+import java.util.List;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Peer;
+
+/**
+ * One attempt at exploring a task.
+ *
+ * @param run names the exploration over all its attempts; letters, digits and hyphens
+ * @param attempt is greater than that of every earlier attempt at the run
+ * @param task the task's canonical bytes
+ * @param members the nodes that explore, the coordinator first
+ * @param spares other nodes that may hold copies of checkpoints when all members share a machine
+ */
+public record Assignment(
+        String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares) {
+    /** A node, and how many of its threads explore. */
+    public record Member(Peer peer, int threads) {}
+}

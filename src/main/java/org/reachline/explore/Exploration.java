@@ -1,0 +1,21 @@
+package org.reachline.explore;
+
+import java.util.concurrent.CompletableFuture;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+
+/** A running attempt. Thread-safe. */
+public interface Exploration {
+    /**
+     * Completes with the answer. Fails with {@link NoVerdictException} if there is none, and with {@link
+     * InterruptedAttemptException} if another attempt can carry on.
+     */
+    CompletableFuture<Outcome> outcome();
+
+    Progress progress();
+
+    /** Commits a checkpoint and then ends the attempt as interrupted, so that another group can take over. */
+    void suspend();
+
+    void cancel();
+}

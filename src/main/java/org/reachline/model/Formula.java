@@ -1,0 +1,74 @@
+package org.reachline.model;
+
+import java.util.List;
+
+/** A condition on the marking of one configuration. */
+public sealed interface Formula {
+    Formula TRUE = new And(List.of());
+
+    boolean holds(int[] marking);
+
+    /** Holds when its operand does not. */
+    record Not(Formula operand) implements Formula {
+        @Override
+        public boolean holds(int[] marking) {
+            return !operand.holds(marking);
+        }
+    }
+
+    /** Holds when all its operands do. */
+    record And(List<Formula> operands) implements Formula {
+        @Override
+        public boolean holds(int[] marking) {
+            return operands.stream().allMatch(operand -> operand.holds(marking));
+        }
+    }
+
+    /** Holds when any of its operands does. */
+    record Or(List<Formula> operands) implements Formula {
+        @Override
+        public boolean holds(int[] marking) {
+            return operands.stream().anyMatch(operand -> operand.holds(marking));
+        }
+    }
+
+    /** Compares two sums. A path alone is {@code path >= 1}. */
+    record Comparison(Sum left, Relation relation, Sum right) implements Formula {
+        @Override
+        public boolean holds(int[] marking) {
+            return relation.holds(left.value(marking), right.value(marking));
+        }
+    }
+
+    /** The tokens of some places, each counted as often as it is listed, plus a constant. */
+    record Sum(List<Integer> places, long constant) {
+        public long value(int[] marking) {
+            long value = constant;
+            for (int place : places) {
+                value += marking[place];
+            }
+            return value;
+        }
+    }
+
+    /** The six comparison operators. */
+    enum Relation {
+        LESS,
+        AT_MOST,
+        EQUAL,
+        UNEQUAL,
+        AT_LEAST,
+        GREATER;
+
+        public boolean holds(long left, long right) {
+            return switch (this) {
+                case LESS -> left < right;
+                case AT_MOST -> left <= right;
+                case EQUAL -> left == right;
+                case UNEQUAL -> left != right;
+                case AT_LEAST -> left >= right;
+                case GREATER -> left > right;
+            };
+        }
+    }
+}

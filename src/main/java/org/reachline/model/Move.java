@@ -1,0 +1,16 @@
+package org.reachline.model;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** The label of an edge: a wait, then a step or a switch. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Move {
+    long delay();
+
+    /** Fires a step; its transitions' indexes ascend. */
+    record Fire(long delay, List<Integer> transitions) implements Move {}
+
+    /** Takes the model's switch of this index. */
+    record Reconfigure(long delay, int switchIndex) implements Move {}
+}

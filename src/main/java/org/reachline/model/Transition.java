@@ -1,0 +1,51 @@
+package org.reachline.model;
+
+import java.util.List;
+
+/**
+ * A transition with its signals resolved.
+ *
+ * @param triggers the drivers of each {@code on} name; an unconnected input has none. Empty when spontaneous.
+ * @param needsAllTriggers whether the names are joined by {@code and}
+ */
+public record Transition(
+        String name,
+        List<Take> takes,
+        List<Put> puts,
+        List<Test> tests,
+        List<List<Integer>> triggers,
+        boolean needsAllTriggers,
+        Location location) {
+    public Transition {
+        takes = List.copyOf(takes);
+        puts = List.copyOf(puts);
+        tests = List.copyOf(tests);
+        triggers = triggers.stream().map(List::copyOf).toList();
+    }
+
+    public boolean spontaneous() {
+        return triggers.isEmpty();
+    }
+
+    /** An input arc, open while the place's clock lies in {@code [earliest, latest]}. */
+    public record Take(int place, int weight, long earliest, long latest) {
+        public static final long INFINITY = Long.MAX_VALUE;
+
+        public boolean hasDeadline() {
+            return latest != INFINITY;
+        }
+    }
+
+    /** An output arc. */
+    public record Put(int place, int weight) {}
+
+    /** Holds when {@code (tokens of place >= threshold) == atLeast}. */
+    public record Test(int place, int threshold, boolean atLeast) {
+        /** Stands for the source of an unconnected condition: a place that is always empty. */
+        public static final int NO_PLACE = -1;
+
+        public boolean holds(int[] marking) {
+            return ((place == NO_PLACE ? 0 : marking[place]) >= threshold) == atLeast;
+        }
+    }
+}

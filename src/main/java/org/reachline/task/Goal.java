@@ -1,0 +1,14 @@
+package org.reachline.task;
+
+/** A kind of state for which an engine must give a path, if one is reachable. */
+public record Goal(Kind kind, int configuration, int index) {
+    /** What is looked for, and what {@code index} means. */
+    public enum Kind {
+        /** No edge leaves the state. The index is 0. */
+        DEADLOCK,
+        /** The configuration's invariant of this index is false. */
+        INVARIANT,
+        /** The guard holds of the task's switch of this index, which leads outside. */
+        EXIT
+    }
+}

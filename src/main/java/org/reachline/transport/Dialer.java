@@ -1,0 +1,108 @@
+package org.reachline.transport;
+
+import com.google.common.net.InetAddresses;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's outgoing links: one for each peer and topic, so that no topic waits behind another. A link is opened on
+ * first use, and again on the first use after it broke. Runs on the I/O thread.
+ */
+final class Dialer {
+    private static final int MAX_LINKS = 4096;
+
+    private record Route(Peer peer, Topic topic) {}
+
+    private final EventLoop ioThread;
+    private final Credentials credentials;
+    private final LinkEncryption encryption;
+
+    /** Ordered from the least recently used. */
+    private final Map<Route, OutgoingLink> links = new LinkedHashMap<>(16, 0.75f, true);
+
+    Dialer(EventLoop ioThread, Credentials credentials, LinkEncryption encryption) {
+        this.ioThread = ioThread;
+        this.credentials = credentials;
+        this.encryption = encryption;
+    }
+
+    OutgoingLink link(Peer peer, Topic topic) throws IOException {
+        Route route = new Route(peer, topic);
+        OutgoingLink known = links.get(route);
+        if (known != null) {
+            return known;
+        }
+        if (links.size() >= MAX_LINKS) {
+            links.values().stream()
+                    .filter(OutgoingLink::isIdle)
+                    .findFirst()
+                    .orElseThrow(() -> new IOException("all " + MAX_LINKS + " links of this node are busy"))
+                    .close("its place is needed");
+        }
+        OutgoingLink link = new OutgoingLink(peer, topic, () -> links.remove(route));
+        links.put(route, link);
+        var _ = resolve(peer.host())
+                .thenAcceptAsync(address -> connect(link, peer, address), ioThread)
+                .exceptionallyAsync(
+                        failure -> {
+                            link.close(failure);
+                            return null;
+                        },
+                        ioThread);
+        return link;
+    }
+
+    List<Link> links() {
+        return List.copyOf(links.values());
+    }
+
+    /** Looks a name up on another thread, since that may block for seconds. */
+    private static CompletableFuture<InetAddress> resolve(String host) {
+        if (InetAddresses.isInetAddress(host)) {
+            return CompletableFuture.completedFuture(InetAddresses.forString(host));
+        }
+        CompletableFuture<InetAddress> address = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().name("resolve " + host).start(() -> {
+            try {
+                address.complete(InetAddress.getByName(host));
+            } catch (UnknownHostException e) {
+                address.completeExceptionally(e);
+            }
+        });
+        return address;
+    }
+
+    private void connect(OutgoingLink link, Peer peer, InetAddress address) {
+        if (link.isClosed()) {
+            return;
+        }
+        var _ = new Bootstrap()
+                .group(ioThread)
+                .channelFactory(() -> new NioSocketChannel())
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Sockets.configure(channel);
+                        encryption.secureOutgoing(channel, address);
+                        channel.pipeline()
+                                .addLast(new Handshake(credentials, Handshake.Role.DIALER, peer.name()), link);
+                    }
+                })
+                .connect(address, peer.port())
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        link.close(connected.cause());
+                    }
+                });
+    }
+}

@@ -1,0 +1,92 @@
+package org.reachline.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The acceptor's end of a link: hands messages and requests to their handlers, and sends the replies. */
+final class IncomingLink extends Link {
+    private static final int HANDSHAKE_TICKS = 20;
+    private static final int MAX_OPEN_REQUESTS = 1 << 17;
+    private static final Frame ALIVE = new Frame(Frame.Kind.ALIVE, Topic.SCHEDULE, 0, new byte[0]);
+
+    private final String origin;
+    private final Handlers handlers;
+    private final Executor ioThread;
+    private final Consumer<IncomingLink> onClose;
+    private int openRequests;
+    private int silentTicks = 1;
+
+    IncomingLink(String origin, Handlers handlers, Executor ioThread, Consumer<IncomingLink> onClose) {
+        this.origin = origin;
+        this.handlers = handlers;
+        this.ioThread = ioThread;
+        this.onClose = onClose;
+    }
+
+    @Override
+    void heard() {
+        silentTicks = 0;
+    }
+
+    @Override
+    void received(Frame frame) throws IOException {
+        switch (frame.kind()) {
+            case MESSAGE -> handlers.deliver(frame.topic(), frame.payload());
+            case REQUEST -> answer(frame.topic(), frame.call(), frame.payload());
+            case REPLY, FAILURE, ALIVE -> throw new IOException("the dialer sent a " + frame.kind());
+        }
+    }
+
+    @Override
+    void tick() {
+        if ((silentTicks == 0 || openRequests > 0) && !hasUnsentFrames()) {
+            reply(ALIVE);
+        }
+        if (++silentTicks > (isProven() ? 2 * IDLE_TICKS : HANDSHAKE_TICKS) && openRequests == 0) {
+            close("the dialer is silent");
+        }
+    }
+
+    @Override
+    void closed(IOException cause) {
+        onClose.accept(this);
+    }
+
+    @Override
+    public String toString() {
+        return "the link from " + origin;
+    }
+
+    private void answer(Topic topic, int call, byte[] request) throws IOException {
+        if (++openRequests > MAX_OPEN_REQUESTS) {
+            throw new IOException("too many open requests");
+        }
+        var _ = handlers.answer(topic, request)
+                .whenCompleteAsync(
+                        (payload, failure) -> {
+                            openRequests--;
+                            reply(
+                                    failure == null
+                                            ? new Frame(Frame.Kind.REPLY, topic, call, payload)
+                                            : new Frame(
+                                                    Frame.Kind.FAILURE,
+                                                    topic,
+                                                    call,
+                                                    Throwables.getRootCause(failure)
+                                                            .toString()
+                                                            .getBytes(UTF_8)));
+                        },
+                        ioThread);
+    }
+
+    private void reply(Frame frame) {
+        if (!offer(frame, new CompletableFuture<>())) {
+            close("the dialer does not take its replies");
+        }
+    }
+}

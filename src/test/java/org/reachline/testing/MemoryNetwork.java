@@ -125,8 +125,8 @@ public final class MemoryNetwork implements AutoCloseable {
 
         private void answer(Endpoint caller, Topic topic, byte[] request, CompletableFuture<byte[]> reply) {
             Object call = new Object();
-openReplies.put(call, reply);
-var _ = reply.whenComplete((_, _) -> openReplies.remove(call));
+            openReplies.put(call, reply);
+            var _ = reply.whenComplete((_, _) -> openReplies.remove(call));
             var _ = handlers.answer(topic, request).whenComplete((payload, failure) -> {
                 var _ = carry(caller.self, request, _ -> {
                     if (failure == null) {

@@ -1,0 +1,28 @@
+package org.reachline.check;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.time.Duration;
+import org.reachline.task.Work;
+
+/** What a job really did, and the wall time that it took. */
+@JsonNaming(SnakeCaseStrategy.class)
+public record JobWork(
+        long exploredStates,
+        long componentsBuilt,
+        long componentsReused,
+        long configurationsReused,
+        long resumedStates,
+        long bytesSent,
+        double seconds) {
+    public static JobWork of(Work work, Duration elapsed) {
+        return new JobWork(
+                work.exploredStates(),
+                work.componentsBuilt(),
+                work.componentsReused(),
+                work.configurationsReused(),
+                work.resumedStates(),
+                work.bytesSent(),
+                elapsed.toMillis() / 1000.0);
+    }
+}

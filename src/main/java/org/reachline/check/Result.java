@@ -1,0 +1,82 @@
+package org.reachline.check;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.task.Progress;
+
+/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. */
+@JsonTypeInfo(
+        use = JsonTypeInfo.Id.NAME,
+        include = JsonTypeInfo.As.EXISTING_PROPERTY,
+        property = "status",
+        visible = true)
+@JsonSubTypes({
+    @Type(value = Result.Complete.class, name = "complete"),
+    @Type(value = Result.Stopped.class, name = "stopped"),
+    @Type(
+            value = Result.Pending.class,
+            names = {"queued", "running"}),
+    @Type(
+            value = Result.Unanswered.class,
+            names = {"invalid", "refused", "failed", "cancelled"})
+})
+@JsonPropertyOrder({"model", "job", "status"})
+public sealed interface Result {
+    String model();
+
+    String job();
+
+    @JsonProperty
+    Status status();
+
+    /**
+     * The verdict on the whole state graph.
+     *
+     * @param edges null where composition cannot give them
+     */
+    @JsonIgnoreProperties(value = "status", allowGetters = true)
+    record Complete(
+            String model,
+            String job,
+            BigInteger states,
+            @Nullable BigInteger edges,
+            boolean deadlock,
+            List<ConfigurationResult> configurations,
+            List<String> warnings,
+            JobWork work)
+            implements Result {
+        @Override
+        public Status status() {
+            return Status.COMPLETE;
+        }
+
+        /** Returns those of all configurations. */
+        public List<Counterexample> counterexamples() {
+            return configurations.stream()
+                    .flatMap(configuration -> configuration.counterexamples().stream())
+                    .toList();
+        }
+    }
+
+    /** The first counterexample of a job that was told to fail fast. */
+    @JsonIgnoreProperties(value = "status", allowGetters = true)
+    record Stopped(String model, String job, Counterexample counterexample, JobWork work) implements Result {
+        @Override
+        public Status status() {
+            return Status.STOPPED;
+        }
+    }
+
+    /** A job that is queued or running. */
+    record Pending(String model, String job, Status status, Progress progress) implements Result {}
+
+    /** A job that has ended with no verdict: it is invalid, refused, failed or cancelled. */
+    record Unanswered(String model, String job, Status status, String error) implements Result {}
+}

@@ -1,0 +1,17 @@
+package org.reachline.check;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** Where an answer came from. */
+public enum Source {
+    /** The result of an identical task, stored or under way. */
+    @JsonProperty("stored")
+    STORED,
+    @JsonProperty("composed")
+    COMPOSED,
+    @JsonProperty("explored")
+    EXPLORED,
+    /** No answer was needed: the configuration is never entered. */
+    @JsonProperty("none")
+    NONE
+}

@@ -1,0 +1,18 @@
+package org.reachline.check;
+
+import java.util.concurrent.CompletableFuture;
+import org.reachline.task.Progress;
+
+/** A task that is being answered. Thread-safe, and no method blocks. */
+public interface TaskRun {
+    /** Completes with the answer, or fails with {@link NoVerdictException} if there is none. */
+    CompletableFuture<Answer> answer();
+
+    Progress progress();
+
+    /** Says that a job cannot end without this answer, so that the run goes before speculative ones. */
+    default void confirm() {}
+
+    /** Says that the answer is no longer wanted. */
+    void cancel();
+}

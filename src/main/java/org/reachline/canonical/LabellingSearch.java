@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * truly interchangeable vertices, as they do for copies of a module and for rings. One instance serves one search.
  */
 final class LabellingSearch {
-    private static final long MAX_STEPS = 10_000_000;
+    private static final long MAX_STEPS = 5_000_000;
     private static final int MAX_DEPTH = 400;
-
-    /** Copying a partition is this many times quicker, for each vertex, than looking at an edge. */
-    private static final int COPY_SPEEDUP = 2;
 
     private final Adjacency graph;
     private final Refiner refiner;
@@ -77,7 +74,7 @@ final class LabellingSearch {
 
     private int branch(Partition partition, int cell, int vertex, int depth) {
         Partition child = partition.copy();
-        steps += graph.vertexCount() / COPY_SPEEDUP;
+        steps += graph.vertexCount();
         long trace = refiner.individualise(child, vertex);
         if (best == null || trace < bestTraces[depth]) {
             best = null;

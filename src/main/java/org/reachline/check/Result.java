@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
 import java.util.List;
@@ -18,12 +17,12 @@ import org.reachline.task.Progress;
         property = "status",
         visible = true)
 @JsonSubTypes({
-    @Type(value = Result.Complete.class, name = "complete"),
-    @Type(value = Result.Stopped.class, name = "stopped"),
-    @Type(
+    @JsonSubTypes.Type(value = Result.Complete.class, name = "complete"),
+    @JsonSubTypes.Type(value = Result.Stopped.class, name = "stopped"),
+    @JsonSubTypes.Type(
             value = Result.Pending.class,
             names = {"queued", "running"}),
-    @Type(
+    @JsonSubTypes.Type(
             value = Result.Unanswered.class,
             names = {"invalid", "refused", "failed", "cancelled"})
 })

@@ -1,0 +1,157 @@
+package org.reachline.encoding.field;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.Frame;
+import org.reachline.encoding.kernel.Layout;
+import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.step.Net;
+import org.reachline.model.State;
+/**
+ * Packs a configuration's fields in the order given, each followed by one clock if any of its places is timed: at most
+ * one of them is marked. Immutable.
+ */
+public final class FieldLayout implements Layout {
+    private final Stored[] fields;
+    private final Stored[] fieldsByPlace;
+    private final int[] codes;
+    private final Field.Implied[] implied;
+    private final int endBit;
+
+    private record Stored(Field field, Slot tokens, Slot clock) {}
+
+    public FieldLayout(Net net, List<Field> order, int firstBit) {
+        fields = new Stored[order.size()];
+        fieldsByPlace = new Stored[net.placeCount()];
+        codes = new int[net.placeCount()];
+        List<Field.Implied> impliedFields = new ArrayList<>();
+        Slot.Allocator slots = new Slot.Allocator(firstBit);
+        for (int index = 0; index < fields.length; index++) {
+            Field field = order.get(index);
+            int[] places = field.places();
+            long stop = 0;
+            for (int place : places) {
+                stop = Math.max(stop, net.stop(place));
+            }
+            fields[index] = new Stored(field, slots.next(field.width()), slots.next(Frame.bitsFor(stop)));
+            for (int code = 0; code < places.length; code++) {
+                fieldsByPlace[places[code]] = fields[index];
+                codes[places[code]] = code;
+            }
+            if (field instanceof Field.Implied derived) {
+                impliedFields.add(derived);
+            }
+        }
+        implied = impliedFields.toArray(new Field.Implied[0]);
+        endBit = slots.end();
+    }
+
+    public Field fieldOf(int place) {
+        return fieldsByPlace[place].field();
+    }
+
+    public Slot slotOf(int place) {
+        return fieldsByPlace[place].tokens();
+    }
+
+    /** Returns the index of a place in its field. */
+    public int codeOf(int place) {
+        return codes[place];
+    }
+
+    @Override
+    public int endBit() {
+        return endBit;
+    }
+
+    @Override
+    public boolean pack(State state, long[] states, int start) {
+        int[] marking = state.marking();
+        for (Stored stored : fields) {
+            int place;
+            if (stored.field() instanceof Field.Choice choice) {
+                int code = markedIndex(choice.places(), marking);
+                stored.tokens().fill(states, start, code);
+                if (code == choice.places().length) {
+                    continue;
+                }
+                place = choice.places()[code];
+            } else if (stored.field() instanceof Field.Count count) {
+                place = count.place();
+                if (marking[place] > stored.tokens().mask()) {
+                    return false;
+                }
+                stored.tokens().fill(states, start, marking[place]);
+            } else {
+                place = ((Field.Implied) stored.field()).place();
+            }
+            stored.clock().fill(states, start, state.clocks()[place]);
+        }
+        return true;
+    }
+
+    @Override
+    public void unpack(long[] states, int start, State state) {
+        int[] marking = state.marking();
+        long[] clocks = state.clocks();
+        Arrays.fill(marking, 0);
+        Arrays.fill(clocks, 0);
+        for (Stored stored : fields) {
+            int value = (int) stored.tokens().read(states, start);
+            long clock = stored.clock().read(states, start);
+            if (stored.field() instanceof Field.Choice choice && value < choice.places().length) {
+                marking[choice.places()[value]] = 1;
+                clocks[choice.places()[value]] = clock;
+            } else if (stored.field() instanceof Field.Count count) {
+                marking[count.place()] = value;
+                clocks[count.place()] = clock;
+            }
+        }
+        for (Field.Implied field : implied) {
+            int tokens = field.constant();
+            for (int index = 0; index < field.sources().length; index++) {
+                tokens += field.factors()[index] * marking[field.sources()[index]];
+            }
+            marking[field.place()] = tokens;
+            clocks[field.place()] = fieldsByPlace[field.place()].clock().read(states, start);
+        }
+    }
+
+    @Override
+    public void addTokens(int place, long factor, Block block, long[] sums) {
+        Slot slot = slotOf(place);
+        long[] states = block.states();
+        int words = block.words();
+        switch (fieldOf(place)) {
+            case Field.Count _ -> {
+                for (int index = 0; index < block.size(); index++) {
+                    sums[index] += factor * slot.read(states, index * words);
+                }
+            }
+            case Field.Choice _ -> {
+                for (int index = 0; index < block.size(); index++) {
+                    long difference = slot.read(states, index * words) ^ codes[place];
+                    sums[index] += factor & ((difference - 1) >> (Long.SIZE - 1));
+                }
+            }
+            case Field.Implied field -> {
+                for (int index = 0; index < block.size(); index++) {
+                    sums[index] += factor * field.constant();
+                }
+                for (int index = 0; index < field.sources().length; index++) {
+                    addTokens(field.sources()[index], factor * field.factors()[index], block, sums);
+                }
+            }
+        }
+    }
+
+    private static int markedIndex(int[] places, int[] marking) {
+        int index = 0;
+        while (index < places.length && marking[places[index]] == 0) {
+            index++;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,62 @@
+package org.reachline.encoding.field;
+
+import java.util.BitSet;
+import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.Kernel;
+import org.reachline.encoding.kernel.Layout;
+import org.reachline.encoding.kernel.Packing;
+import org.reachline.encoding.step.Stepper;
+import org.reachline.graph.OutgrownException;
+import org.reachline.graph.StateBuffer;
+import org.reachline.model.State;
+/** Expands any configuration by unpacking each state and packing each successor. One thread uses it at a time. */
+public final class GeneralKernel implements Kernel {
+    private final Packing packing;
+    private final Layout layout;
+    private final Stepper stepper;
+    private final State source;
+    private final State target;
+    private final BitSet fired = new BitSet();
+
+    public GeneralKernel(Packing packing, int configuration) {
+        this.packing = packing;
+        layout = packing.layout(configuration);
+        stepper = new Stepper(packing.nets().get(configuration));
+        source = packing.nets().declared(configuration);
+        target = packing.nets().declared(configuration);
+    }
+
+    @Override
+    public void step(Block block, StateBuffer out) {
+        for (int index = 0; index < block.size(); index++) {
+            step(block, index, out);
+        }
+    }
+
+    @Override
+    public int reconfigure(int switchIndex, Block block, int index, StateBuffer out) {
+        return UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
+    }
+
+    @Override
+    public BitSet fired() {
+        return fired;
+    }
+
+    private void step(Block block, int index, StateBuffer out) {
+        layout.unpack(block.states(), index * block.words(), source);
+        int[] edges = block.edges();
+        edges[index] = 0;
+        block.horizons()[index] = stepper.visitSteps(source, (wait, transitions, count) -> {
+            Block.checkEdges(++edges[index]);
+            for (int member = 0; member < count; member++) {
+                fired.set(transitions[member]);
+            }
+            stepper.fire(source, wait, transitions, count, target);
+            if (!packing.append(target, 0, out)) {
+                throw new OutgrownException(packing.unpack(block.states(), index));
+            }
+            return true;
+        });
+    }
+}

@@ -1,0 +1,26 @@
+package org.reachline.encoding.field;
+
+import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.Packing;
+import org.reachline.encoding.step.Switcher;
+import org.reachline.graph.OutgrownException;
+import org.reachline.graph.StateBuffer;
+import org.reachline.model.State;
+/** Takes switches by unpacking their source and packing their results. */
+public final class UnpackedSwitches {
+    private UnpackedSwitches() {}
+
+    /** Does the work of {@link Kernel#reconfigure}. */
+    public static int reconfigure(Packing packing, int switchIndex, Block block, int index, StateBuffer out) {
+        State source = packing.unpack(block.states(), index);
+        Switcher switcher = packing.nets().switcher(switchIndex);
+        long edges = switcher.lastWait(source, block.horizons()[index]) + 1;
+        Block.checkEdges(edges);
+        for (long wait = 0; wait < edges; wait++) {
+            if (!packing.append(switcher.take(source, wait), 0, out)) {
+                throw new OutgrownException(source);
+            }
+        }
+        return (int) edges;
+    }
+}

@@ -1,0 +1,52 @@
+package org.reachline.encoding.kernel;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.graph.Expander;
+import org.reachline.graph.StateBuffer;
+import org.reachline.graph.Tally;
+/** Sorts states into blocks by configuration, and has each block expanded. One thread uses it at a time. */
+final class BlockExpander implements Expander {
+    private final Frame frame;
+    private final int words;
+    private final ConfigurationExpander[] expanders;
+    private final List<Sighting> sightings = new ArrayList<>();
+
+    BlockExpander(Packing packing, List<Kernel> kernels) {
+        frame = packing.frame();
+        words = packing.words();
+        expanders = new ConfigurationExpander[kernels.size()];
+        Arrays.setAll(expanders, index -> new ConfigurationExpander(packing, index, kernels.get(index), sightings));
+    }
+
+    @Override
+    public int expand(long[] states, int from, int to, StateBuffer out) {
+        sightings.clear();
+        int next = from;
+        while (next < to && (next == from || !out.full())) {
+            ConfigurationExpander expander = expanders[frame.configurationOf(states[next * words])];
+            Block block = expander.block();
+            int end = expanders.length == 1 ? Math.min(to, next + Block.CAPACITY) : next + 1;
+            block.add(states, next, end);
+            next = end;
+            if (block.size() == Block.CAPACITY) {
+                expander.flush(out);
+            }
+        }
+        for (ConfigurationExpander expander : expanders) {
+            expander.flush(out);
+        }
+        return next;
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        return List.copyOf(sightings);
+    }
+
+    @Override
+    public List<Tally> tallies() {
+        return Arrays.stream(expanders).map(ConfigurationExpander::tally).toList();
+    }
+}

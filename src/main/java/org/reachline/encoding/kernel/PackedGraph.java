@@ -1,0 +1,48 @@
+package org.reachline.encoding.kernel;
+
+import static com.google.common.base.Preconditions.checkState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.reachline.graph.Expander;
+import org.reachline.graph.StateBuffer;
+import org.reachline.graph.StateGraph;
+import org.reachline.model.State;
+/** The state graph that a packing and its kernels make. Immutable. */
+public final class PackedGraph implements StateGraph {
+    private final Packing packing;
+    private final List<Supplier<Kernel>> kernels;
+
+    /** Takes a source of fresh kernels for each configuration. */
+    public PackedGraph(Packing packing, List<Supplier<Kernel>> kernels) {
+        this.packing = packing;
+        this.kernels = List.copyOf(kernels);
+    }
+
+    @Override
+    public int stateBits() {
+        return packing.bits() - hintBits();
+    }
+
+    @Override
+    public int hintBits() {
+        return packing.frame().hintBits();
+    }
+
+    @Override
+    public long[] entry(int configuration) {
+        StateBuffer buffer = new StateBuffer();
+        checkState(packing.append(packing.nets().declared(configuration), 0, buffer), "an entry state does not fit");
+        return Arrays.copyOf(buffer.words(), buffer.length());
+    }
+
+    @Override
+    public State unpack(long[] states, int index) {
+        return packing.unpack(states, index);
+    }
+
+    @Override
+    public Expander newExpander() {
+        return new BlockExpander(packing, kernels.stream().map(Supplier::get).toList());
+    }
+}

@@ -1,0 +1,65 @@
+package org.reachline.encoding.step;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.task.Task;
+/** A task with the indexes that stepping through it needs. Immutable. */
+public final class Nets {
+    private final Task task;
+    private final List<Net> nets;
+    private final List<List<Integer>> switchesBySource = new ArrayList<>();
+    private final Map<Integer, Switcher> switchers = new HashMap<>();
+
+    public Nets(Task task) {
+        this.task = task;
+        Model model = task.model();
+        nets = model.configurations().stream().map(configuration -> new Net(configuration, model.rules())).toList();
+        for (int configuration = 0; configuration < nets.size(); configuration++) {
+            switchesBySource.add(new ArrayList<>());
+        }
+        for (int index = 0; index < model.switches().size(); index++) {
+            Switch declaration = switchAt(index);
+            switchesBySource.get(declaration.source()).add(index);
+            if (declaration.target() != Switch.OUTSIDE) {
+                switchers.put(index, new Switcher(model, declaration, nets.get(declaration.source())));
+            }
+        }
+    }
+
+    public Task task() {
+        return task;
+    }
+
+    /** Returns the number of configurations. */
+    public int size() {
+        return nets.size();
+    }
+
+    public Net get(int configuration) {
+        return nets.get(configuration);
+    }
+
+    public State declared(int configuration) {
+        return State.declared(task.model(), configuration);
+    }
+
+    public Switch switchAt(int index) {
+        return task.model().switches().get(index);
+    }
+
+    /** Returns the indexes of the switches that leave a configuration. */
+    public List<Integer> switchesFrom(int configuration) {
+        return switchesBySource.get(configuration);
+    }
+
+    /** The switch must stay inside the task. */
+    public Switcher switcher(int index) {
+        return requireNonNull(switchers.get(index));
+    }
+}

@@ -1,0 +1,116 @@
+package org.reachline.encoding.step;
+
+import org.reachline.model.Rules;
+import org.reachline.model.State;
+import org.reachline.model.Transition;
+import org.reachline.task.NoVerdictException;
+import org.reachline.model.Transition.Take;
+
+/** Lists and fires the steps of one configuration. It allocates nothing. One thread uses it at a time. */
+public final class Stepper {
+    private final Net net;
+    private final StepBuilder builder;
+
+    /** The spontaneous transitions that are feasible after some wait, and the least such wait of each. */
+    private final int[] starters;
+
+    private final long[] openings;
+    private int starterCount;
+    private long firstOpening;
+    private long horizon;
+
+    public Stepper(Net net) {
+        this.net = net;
+        builder = new StepBuilder(net);
+        starters = new int[net.spontaneous().length];
+        openings = new long[starters.length];
+    }
+
+    /** Visits the steps that leave a state, by rising wait, and returns the wait after which one is due. */
+    public long visitSteps(State state, StepVisitor visitor) {
+        starterCount = 0;
+        firstOpening = Waits.FOREVER;
+        horizon = Waits.FOREVER;
+        for (int transition : net.spontaneous()) {
+            consider(transition, state.marking(), state.clocks());
+        }
+        boolean more = starterCount > 0;
+        for (long wait = firstOpening; more && wait <= horizon; wait++) {
+            builder.moveTo(state.marking(), state.clocks(), wait);
+            more = start(0, wait, visitor);
+        }
+        return horizon;
+    }
+
+    /**
+     * Overwrites the arrays of {@code target} with the result of a step.
+     *
+     * @throws NoVerdictException if a place would hold more tokens than an int
+     */
+    public void fire(State source, long wait, int[] transitions, int count, State target) {
+        int[] marking = target.marking();
+        long[] clocks = target.clocks();
+        System.arraycopy(source.marking(), 0, marking, 0, marking.length);
+        for (int place : net.timedPlaces()) {
+            clocks[place] = marking[place] == 0 ? 0 : Waits.advance(source.clocks()[place], wait, net.stop(place));
+        }
+        for (int index = 0; index < count; index++) {
+            for (Take take : net.arcs(transitions[index]).takes()) {
+                marking[take.place()] -= take.weight();
+                clocks[take.place()] = 0;
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            for (Transition.Put put : net.arcs(transitions[index]).puts()) {
+                marking[put.place()] += put.weight();
+                clocks[put.place()] = 0;
+                if (marking[put.place()] < 0) {
+                    throw overflow(put.place());
+                }
+            }
+        }
+    }
+
+    private void consider(int transition, int[] marking, long[] clocks) {
+        Net.Arcs arcs = net.arcs(transition);
+        long opening = 0;
+        long closing = Waits.FOREVER;
+        for (Take take : arcs.takes()) {
+            if (marking[take.place()] < take.weight()) {
+                return;
+            }
+            opening = Math.max(opening, take.earliest() - clocks[take.place()]);
+            if (take.hasDeadline()) {
+                closing = Math.min(closing, take.latest() - clocks[take.place()]);
+            }
+        }
+        if (opening <= closing && arcs.testsHold(marking)) {
+            boolean mayLinger = closing != Waits.FOREVER && net.rules().timing() == Rules.Timing.WINDOWS;
+            horizon = Math.min(horizon, mayLinger ? closing : opening);
+            firstOpening = Math.min(firstOpening, opening);
+            starters[starterCount] = transition;
+            openings[starterCount++] = opening;
+        }
+    }
+
+    /** Adds each open starter from an index on to the set. None has closed, as the wait is within the horizon. */
+    private boolean start(int from, long wait, StepVisitor visitor) {
+        boolean concurrent = net.rules().firing() == Rules.Firing.CONCURRENT;
+        boolean more = true;
+        for (int index = from; more && index < starterCount; index++) {
+            if (openings[index] <= wait && builder.hasTokensFor(starters[index])) {
+                builder.push(starters[index]);
+                more = builder.complete(visitor) && (!concurrent || start(index + 1, wait, visitor));
+                builder.pop();
+            }
+        }
+        return more;
+    }
+
+    private NoVerdictException overflow(int place) {
+        String name = net.configuration().places().get(place).name();
+        return new NoVerdictException(
+                NoVerdictException.Reason.TOKEN_OVERFLOW,
+                "token overflow: place " + name + " would hold more than " + Integer.MAX_VALUE + " tokens");
+    }
+}

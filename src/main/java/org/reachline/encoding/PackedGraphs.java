@@ -18,6 +18,7 @@ import org.reachline.graph.StateGraphs;
 import org.reachline.model.State;
 import org.reachline.store.Store;
 import org.reachline.task.Task;
+
 /** Makes the packed state graph of one task. Thread-safe. */
 public final class PackedGraphs implements StateGraphs {
     private final Nets nets;
@@ -48,10 +49,16 @@ public final class PackedGraphs implements StateGraphs {
         List<FieldLayout> layouts = new ArrayList<>();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             Net net = nets.get(configuration);
-            List<Field> fields = IntStream.range(0, net.placeCount()).<Field>mapToObj(place -> new Field.Count(place, encoding[0], false)).toList();
+            List<Field> fields = IntStream.range(0, net.placeCount())
+                    .<Field>mapToObj(place -> new Field.Count(place, encoding[0], false))
+                    .toList();
             layouts.add(new FieldLayout(net, fields, frame.bits()));
         }
         Packing packing = new Packing(nets, frame, layouts);
-        return new PackedGraph(packing, IntStream.range(0, nets.size()).<Supplier<Kernel>>mapToObj(index -> () -> new GeneralKernel(packing, index)).toList());
+        return new PackedGraph(
+                packing,
+                IntStream.range(0, nets.size())
+                        .<Supplier<Kernel>>mapToObj(index -> () -> new GeneralKernel(packing, index))
+                        .toList());
     }
 }

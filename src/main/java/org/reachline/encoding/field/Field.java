@@ -1,6 +1,7 @@
 package org.reachline.encoding.field;
 
 import org.reachline.encoding.kernel.Frame;
+
 /** How the tokens of some places are stored. */
 public sealed interface Field {
     /** Returns the number of bits stored. */

@@ -9,6 +9,7 @@ import org.reachline.encoding.kernel.Layout;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.step.Net;
 import org.reachline.model.State;
+
 /**
  * Packs a configuration's fields in the order given, each followed by one clock if any of its places is timed: at most
  * one of them is marked. Immutable.

@@ -9,6 +9,7 @@ import org.reachline.encoding.step.Stepper;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
+
 /** Expands any configuration by unpacking each state and packing each successor. One thread uses it at a time. */
 public final class GeneralKernel implements Kernel {
     private final Packing packing;

@@ -6,6 +6,7 @@ import org.reachline.encoding.step.Switcher;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
+
 /** Takes switches by unpacking their source and packing their results. */
 public final class UnpackedSwitches {
     private UnpackedSwitches() {}

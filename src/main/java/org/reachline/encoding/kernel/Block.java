@@ -1,6 +1,7 @@
 package org.reachline.encoding.kernel;
 
 import org.reachline.task.NoVerdictException;
+
 /**
  * Up to 64 packed states of one configuration, so that a set of them is one long and loops can run down columns, with
  * what a kernel found out about each. One thread uses it at a time.

@@ -6,6 +6,7 @@ import java.util.List;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.Tally;
+
 /** Sorts states into blocks by configuration, and has each block expanded. One thread uses it at a time. */
 final class BlockExpander implements Expander {
     private final Frame frame;

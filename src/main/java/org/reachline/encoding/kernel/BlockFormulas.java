@@ -2,6 +2,7 @@ package org.reachline.encoding.kernel;
 
 import java.util.Arrays;
 import org.reachline.model.Formula;
+
 /** Evaluates formulas on all states of a block at once. One thread uses it at a time. */
 final class BlockFormulas {
     private final Layout layout;

@@ -3,12 +3,12 @@ package org.reachline.encoding.kernel;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.encoding.step.Nets;
+import org.reachline.graph.Expander.Sighting;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.Tally;
 import org.reachline.model.Invariant;
 import org.reachline.model.Switch;
 import org.reachline.task.Goal;
-import org.reachline.graph.Expander.Sighting;
 
 /** Expands blocks of one configuration, counts them and watches for its goals. One thread uses it at a time. */
 final class ConfigurationExpander {
@@ -98,8 +98,11 @@ final class ConfigurationExpander {
 
     private void checkInvariants() {
         List<Invariant> invariants = nets.get(configuration).configuration().invariants();
-        for (int index = violated.nextClearBit(0); index < invariants.size(); index = violated.nextClearBit(index + 1)) {
-            long violating = block.all() & ~formulas.holding(invariants.get(index).formula(), block.all());
+        for (int index = violated.nextClearBit(0);
+                index < invariants.size();
+                index = violated.nextClearBit(index + 1)) {
+            long violating =
+                    block.all() & ~formulas.holding(invariants.get(index).formula(), block.all());
             if (violating != 0) {
                 violated.set(index);
                 report(Goal.Kind.INVARIANT, index, violating);

@@ -1,6 +1,5 @@
 package org.reachline.encoding.kernel;
 
-
 /**
  * The lowest bits of every packed state of a task: the hint, then the configuration's index.
  *

@@ -2,6 +2,7 @@ package org.reachline.encoding.kernel;
 
 import java.util.BitSet;
 import org.reachline.graph.StateBuffer;
+
 /** Computes the successors of one configuration's packed states. One thread uses it at a time. */
 public interface Kernel {
     /** Sets the edges and horizons of a block, and appends the results of the steps that the hints do not skip. */

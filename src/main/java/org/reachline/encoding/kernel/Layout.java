@@ -1,6 +1,7 @@
 package org.reachline.encoding.kernel;
 
 import org.reachline.model.State;
+
 /** How the states of one configuration are packed above the {@link Frame}. Immutable. */
 public interface Layout {
     /** Returns the position after its highest bit. */

@@ -1,6 +1,7 @@
 package org.reachline.encoding.kernel;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -8,6 +9,7 @@ import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.model.State;
+
 /** The state graph that a packing and its kernels make. Immutable. */
 public final class PackedGraph implements StateGraph {
     private final Packing packing;

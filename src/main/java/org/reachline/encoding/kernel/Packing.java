@@ -5,6 +5,7 @@ import java.util.List;
 import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
+
 /** One encoding of a task's states: a frame and a layout for each configuration. Immutable. */
 public final class Packing {
     private final Nets nets;

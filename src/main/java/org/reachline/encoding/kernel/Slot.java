@@ -1,6 +1,5 @@
 package org.reachline.encoding.kernel;
 
-
 /** A run of at most 32 bits inside one word of a packed state. */
 public record Slot(int word, int shift, int width) {
     public long mask() {

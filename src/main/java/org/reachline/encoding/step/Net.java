@@ -1,11 +1,12 @@
 package org.reachline.encoding.step;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
@@ -55,8 +56,12 @@ public final class Net {
         this.rules = rules;
         stops = configuration.clockStops();
         arcs = configuration.transitions().stream().map(Arcs::of).toArray(Arcs[]::new);
-        timedPlaces = IntStream.range(0, stops.length).filter(place -> stops[place] > 0).toArray();
-        spontaneous = IntStream.range(0, arcs.length).filter(index -> arcs[index].triggers().length == 0).toArray();
+        timedPlaces = IntStream.range(0, stops.length)
+                .filter(place -> stops[place] > 0)
+                .toArray();
+        spontaneous = IntStream.range(0, arcs.length)
+                .filter(index -> arcs[index].triggers().length == 0)
+                .toArray();
         followers = findFollowers(arcs);
         causalOrder = sortCausally(followers);
         causalRanks = new int[arcs.length];

@@ -1,6 +1,7 @@
 package org.reachline.encoding.step;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.task.Task;
+
 /** A task with the indexes that stepping through it needs. Immutable. */
 public final class Nets {
     private final Task task;
@@ -19,7 +21,9 @@ public final class Nets {
     public Nets(Task task) {
         this.task = task;
         Model model = task.model();
-        nets = model.configurations().stream().map(configuration -> new Net(configuration, model.rules())).toList();
+        nets = model.configurations().stream()
+                .map(configuration -> new Net(configuration, model.rules()))
+                .toList();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             switchesBySource.add(new ArrayList<>());
         }

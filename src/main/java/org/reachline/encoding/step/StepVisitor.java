@@ -1,6 +1,5 @@
 package org.reachline.encoding.step;
 
-
 /** Receives the steps that leave a state. */
 @FunctionalInterface
 public interface StepVisitor {

@@ -3,8 +3,8 @@ package org.reachline.encoding.step;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
-import org.reachline.task.NoVerdictException;
 import org.reachline.model.Transition.Take;
+import org.reachline.task.NoVerdictException;
 
 /** Lists and fires the steps of one configuration. It allocates nothing. One thread uses it at a time. */
 public final class Stepper {

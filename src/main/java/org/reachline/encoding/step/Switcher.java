@@ -3,6 +3,7 @@ package org.reachline.encoding.step;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+
 /** Computes where one switch inside a task leads. Immutable. */
 public final class Switcher {
     private final Net source;

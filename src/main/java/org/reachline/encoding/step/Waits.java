@@ -1,6 +1,5 @@
 package org.reachline.encoding.step;
 
-
 /** The waits, in time units, after which something can happen. */
 public final class Waits {
     /** The horizon of a state in which nothing ever falls due. */

@@ -1,0 +1,129 @@
+package org.reachline.canonical;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.reachline.canonical.TaskOrder.NetOrder;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.task.Goal;
+import org.reachline.task.Outcome;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+
+/**
+ * A task with no names and in canonical order, and the way back. Immutable.
+ *
+ * <p>The bytes are the whole task, and engines run what they {@link #decode} from them. So equal bytes always mean equal
+ * answers, however poor the labelling was.
+ */
+public final class CanonicalTask {
+    private final Model model;
+    private final TaskOrder order;
+    private final byte[] bytes;
+
+    private CanonicalTask(Task task) {
+        model = task.model();
+        order = TaskGraph.order(task);
+        bytes = TaskWriter.write(task, order);
+    }
+
+    public static CanonicalTask of(Task task) {
+        return new CanonicalTask(task);
+    }
+
+    /** Returns the task that some canonical bytes are. Each instance's places, and its transitions, are adjacent. */
+    public static Task decode(byte[] bytes) {
+        return TaskReader.read(bytes);
+    }
+
+    /** Returns the bytes, which must not be changed. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** Turns an outcome of the decoded task into one of the original task. */
+    public Outcome restore(Outcome outcome) {
+        List<Share> shares = new ArrayList<>();
+        for (int original = 0; original < outcome.shares().size(); original++) {
+            Share share = outcome.shares().get(order.configurations().canonical(original));
+            List<Integer> neverFired = order.nets().get(original).transitions().originalsOf(share.neverFired());
+            shares.add(new Share(share.states(), share.edges(), neverFired, share.switchOnly()));
+        }
+        return new Outcome(
+                outcome.complete(),
+                shares,
+                outcome.witnesses().stream().map(this::restore).toList(),
+                outcome.work());
+    }
+
+    /** Replaces the decoded task's names in a text by the original ones. */
+    public String restoreNames(String text) {
+        return Placeholder.replaceAll(text, this::originalName);
+    }
+
+    /** Returns the original instances of an original configuration, by their paths in the decoded task. */
+    public Map<String, Instance> instancesByDecodedPath(int configuration) {
+        Map<String, Instance> byPath = new HashMap<>();
+        for (Instance instance : order.nets().get(configuration).instances()) {
+            byPath.put(
+                    Placeholder.INSTANCE.of(order.configurations().canonical(configuration), byPath.size()), instance);
+        }
+        return byPath;
+    }
+
+    private Witness restore(Witness witness) {
+        int entry = order.configurations().original(witness.entry());
+        int current = entry;
+        List<Move> moves = new ArrayList<>();
+        for (Move move : witness.moves()) {
+            switch (move) {
+                case Move.Fire fire ->
+                    moves.add(new Move.Fire(
+                            fire.delay(),
+                            order.nets().get(current).transitions().originalsOf(fire.transitions())));
+                case Move.Reconfigure change -> {
+                    int index = order.switches().original(change.switchIndex());
+                    moves.add(new Move.Reconfigure(change.delay(), index));
+                    current = model.switches().get(index).target();
+                }
+            }
+        }
+        return new Witness(restore(witness.goal()), entry, moves);
+    }
+
+    private Goal restore(Goal goal) {
+        int configuration = order.configurations().original(goal.configuration());
+        int index = switch (goal.kind()) {
+            case DEADLOCK -> 0;
+            case INVARIANT -> order.nets().get(configuration).invariants().original(goal.index());
+            case EXIT -> order.switches().original(goal.index());
+        };
+        return new Goal(goal.kind(), configuration, index);
+    }
+
+    private String originalName(Placeholder kind, int canonicalConfiguration, int index) {
+        int original = order.configurations().original(canonicalConfiguration);
+        Configuration configuration = model.configurations().get(original);
+        NetOrder net = order.nets().get(original);
+        return switch (kind) {
+            case CONFIGURATION -> configuration.name();
+            case PLACE ->
+                configuration.places().get(net.places().original(index)).name();
+            case TRANSITION ->
+                configuration
+                        .transitions()
+                        .get(net.transitions().original(index))
+                        .name();
+            case INVARIANT ->
+                configuration.invariants().get(net.invariants().original(index)).name();
+            case INSTANCE -> net.instances().get(index).path();
+            case SWITCH ->
+                model.switches().get(order.switches().original(index)).name();
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package org.reachline.canonical;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Reads what a {@link NumberWriter} wrote. Not thread-safe. */
+public final class NumberReader {
+    private final byte[] bytes;
+    private int position;
+
+    public NumberReader(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public long readLong() {
+        long number = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes[position++];
+            number |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return number;
+            }
+        }
+    }
+
+    public int readInt() {
+        return Math.toIntExact(readLong());
+    }
+
+    public boolean readFlag() {
+        return readLong() != 0;
+    }
+
+    /** Reads how many items there are, and then each. */
+    public <T> List<T> readList(Supplier<T> readItem) {
+        List<T> items = new ArrayList<>();
+        for (int left = readInt(); left > 0; left--) {
+            items.add(readItem.get());
+        }
+        return Collections.unmodifiableList(items);
+    }
+}

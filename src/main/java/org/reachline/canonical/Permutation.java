@@ -1,0 +1,52 @@
+package org.reachline.canonical;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A renumbering of the items of a list.
+ *
+ * @param originals for each canonical index, the original one
+ * @param canonicals for each original index, the canonical one
+ */
+record Permutation(int[] originals, int[] canonicals) {
+    static Permutation of(int[] originals) {
+        int[] canonicals = new int[originals.length];
+        for (int index = 0; index < originals.length; index++) {
+            canonicals[originals[index]] = index;
+        }
+        return new Permutation(originals, canonicals);
+    }
+
+    /** Orders items by the ranks of their vertices. */
+    static Permutation byRank(int[] vertices, int[] ranks) {
+        return of(IntStream.range(0, vertices.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(item -> ranks[vertices[item]]))
+                .mapToInt(item -> item)
+                .toArray());
+    }
+
+    int original(int canonical) {
+        return originals[canonical];
+    }
+
+    int canonical(int original) {
+        return canonicals[original];
+    }
+
+    /** Returns the original indexes of some items, ascending. */
+    List<Integer> originalsOf(List<Integer> items) {
+        return items.stream().map(this::original).sorted().toList();
+    }
+
+    <T> List<T> reorder(List<T> items) {
+        List<T> reordered = new ArrayList<>(originals.length);
+        for (int original : originals) {
+            reordered.add(items.get(original));
+        }
+        return reordered;
+    }
+}

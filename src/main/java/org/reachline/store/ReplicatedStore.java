@@ -1,0 +1,158 @@
+package org.reachline.store;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.reachline.store.StoreRequest.Reply;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
+
+/**
+ * One node's view of the cluster's store, and its share in holding it.
+ *
+ * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown.
+ * A node keeps a copy of what it has read or written. A slow or dead holder costs a short wait, and is then passed over
+ * for a while.
+ */
+public final class ReplicatedStore implements Store, AutoCloseable {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
+    private static final int WRITE_ATTEMPTS = 2;
+    private static final int DISK_THREADS = 4;
+    private static final int MAX_QUEUED_REQUESTS = 1024;
+
+    private final Transport transport;
+    private final FolderStore local;
+    private final Homes homes;
+
+    // Apart, so that reads do not queue behind syncs.
+    private final ThreadPoolExecutor readers = newDiskThreads("store-read-");
+    private final ThreadPoolExecutor writers = newDiskThreads("store-write-");
+
+    private ReplicatedStore(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
+        this.transport = transport;
+        this.local = local;
+        this.homes = new Homes(peers);
+    }
+
+    /** Starts to serve other nodes. {@code peers} gives the nodes that hold values, alike on every node. */
+    public static ReplicatedStore start(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
+        ReplicatedStore store = new ReplicatedStore(transport, local, peers);
+        transport.serve(Topic.STORE, store::serve);
+        return store;
+    }
+
+    @Override
+    public Optional<byte[]> get(byte[] key) {
+        return local.get(key).or(() -> fetch(key));
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        for (int attempt = 0; attempt < WRITE_ATTEMPTS && key.length + value.length <= MAX_ENTRY_BYTES; attempt++) {
+            Homes.Choice choice = homes.choose(key);
+            if (!choice.durable() || choice.holders().isEmpty()) {
+                return;
+            }
+            long ticket = ThreadLocalRandom.current().nextLong();
+            if (writeToAll(choice.holders(), new StoreRequest.Stage(key, value, ticket))) {
+                if (writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket))
+                        && !choice.holders().contains(transport.self())) {
+                    keepCopy(key, value);
+                }
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+        writers.close();
+    }
+
+    private Optional<byte[]> fetch(byte[] key) {
+        CompletableFuture<Optional<byte[]>> firstHit = new CompletableFuture<>();
+        CompletableFuture<?>[] replies = homes.choose(key).holders().stream()
+                .map(holder -> ask(holder, new StoreRequest.Get(key), READ_TIMEOUT)
+                        .thenAccept(reply -> {
+                            if (reply.isPresent()) {
+                                firstHit.complete(reply);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        Optional<byte[]> value = CompletableFuture.allOf(replies)
+                .thenApply(_ -> firstHit.getNow(Optional.empty()))
+                .applyToEither(firstHit, Function.identity())
+                .join();
+        value.ifPresent(found -> keepCopy(key, found));
+        return value;
+    }
+
+    private boolean writeToAll(List<Peer> holders, StoreRequest request) {
+        List<CompletableFuture<Optional<byte[]>>> replies = holders.stream()
+                .map(holder -> ask(holder, request, WRITE_TIMEOUT))
+                .toList();
+        return replies.stream().allMatch(reply -> reply.join().isPresent());
+    }
+
+    private CompletableFuture<Optional<byte[]>> ask(Peer holder, StoreRequest request, Duration timeout) {
+        return transport
+                .call(holder, Topic.STORE, Cbor.write(request), timeout)
+                .thenApply(reply ->
+                        Optional.ofNullable(Cbor.read(reply, Reply.class).value()))
+                .exceptionally(_ -> {
+                    homes.suspect(holder);
+                    return Optional.empty();
+                });
+    }
+
+    private void keepCopy(byte[] key, byte[] value) {
+        try {
+            writers.execute(() -> local.put(key, value));
+        } catch (RejectedExecutionException busyOrClosed) {
+            // The copy would only have saved a round trip.
+        }
+    }
+
+    private CompletableFuture<byte[]> serve(byte[] payload) {
+        try {
+            StoreRequest request = Cbor.read(payload, StoreRequest.class);
+            return CompletableFuture.supplyAsync(
+                    () -> Cbor.write(answer(request)), request instanceof StoreRequest.Get ? readers : writers);
+        } catch (RejectedExecutionException | UncheckedIOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Reply answer(StoreRequest request) {
+        return switch (request) {
+            case StoreRequest.Get get -> new Reply(local.get(get.key()).orElse(null));
+            case StoreRequest.Stage stage -> Reply.written(local.stage(stage.key(), stage.value(), stage.ticket()));
+            case StoreRequest.Publish publish -> Reply.written(local.publish(publish.key(), publish.ticket()));
+        };
+    }
+
+    private static ThreadPoolExecutor newDiskThreads(String name) {
+        ThreadPoolExecutor threads = new ThreadPoolExecutor(
+                DISK_THREADS,
+                DISK_THREADS,
+                10,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
+                Thread.ofPlatform().daemon().name(name, 0).factory());
+        threads.allowCoreThreadTimeOut(true);
+        return threads;
+    }
+}

@@ -1,0 +1,177 @@
+package org.reachline.space;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.model.Rules;
+import org.reachline.model.State;
+/**
+ * A component's space that numbers states and lists moves only when asked, for components that are huge or unbounded
+ * alone, and for states that a switch carries in. It is never published unless completed. Not thread-safe.
+ */
+public final class GrowingSpace {
+    private static final int[] NO_MOVES = {};
+
+    private final LocalNet net;
+    private final List<Integer> driversFirst;
+    private final List<State> states;
+    private final List<Action> actions;
+    private final List<int[]> storedMoves;
+    private final Map<State, Integer> stateNumbers = new HashMap<>();
+    private final Map<Action, Integer> actionNumbers = new HashMap<>();
+
+    /** Starts with the declared state alone, as number 0. */
+    public GrowingSpace(Component component) {
+        this(component, new Space(List.of(component.net().declared()), List.of(), List.of()));
+    }
+
+    /** Starts with the component's complete space, whose numbers it keeps. */
+    public GrowingSpace(Component component, Space known) {
+        net = component.net();
+        driversFirst = driversFirst(net);
+        states = new ArrayList<>(known.states());
+        actions = new ArrayList<>(known.actions());
+        storedMoves = known.moves();
+    }
+
+    public int size() {
+        return states.size();
+    }
+
+    public State state(int number) {
+        return states.get(number);
+    }
+
+    public Action action(int number) {
+        return actions.get(number);
+    }
+
+    /** Returns the number of a local state, which is added if it is new. */
+    public int number(State state) {
+        return intern(state, states, stateNumbers);
+    }
+
+    /**
+     * Returns a state's steps as pairs of an action and a target.
+     *
+     * @param possible the local transitions that may fire; the caller knows the others to be neither chosen nor triggered
+     * @throws SpaceLimitException if there are too many
+     */
+    public int[] steps(int number, BitSet possible) {
+        if (number < storedMoves.size()) {
+            return stored(number, action -> action.kind() != Action.Kind.WAIT && within(action, possible));
+        }
+        State state = states.get(number);
+        List<Integer> candidates = driversFirst.stream()
+                .filter(index -> possible.get(index) && net.transitions().get(index).enabled(state))
+                .toList();
+        List<Action> found = new StepSearch(net, state, candidates).actions();
+        int[] moves = new int[2 * found.size()];
+        for (int index = 0; index < found.size(); index++) {
+            moves[2 * index] = intern(found.get(index), actions, actionNumbers);
+            moves[2 * index + 1] = number(net.fire(state, found.get(index).fired()));
+        }
+        return moves;
+    }
+
+    /** Returns a state's tick as an action and a target, or no pair if a transition is due whatever the inputs. */
+    public int[] tick(int number) {
+        if (number < storedMoves.size()) {
+            return stored(number, action -> action.kind() == Action.Kind.WAIT);
+        }
+        State state = states.get(number);
+        boolean windows = net.rules().timing() == Rules.Timing.WINDOWS;
+        List<List<Literal>> due = new ArrayList<>();
+        for (LocalTransition transition : net.transitions()) {
+            if (transition.spontaneous() && transition.enabled(state) && !(windows && transition.hasOpenWindow(state))) {
+                due.add(transition.conditions());
+            }
+        }
+        return Action.of(Action.Kind.WAIT, List.of(), List.of(), due)
+                .map(action -> new int[] {intern(action, actions, actionNumbers), number(net.tick(state))})
+                .orElse(NO_MOVES);
+    }
+
+    /** Lists every state and move, or throws {@link SpaceLimitException} past either limit. */
+    Space complete(int maxStates, long maxMoves) {
+        BitSet all = new BitSet();
+        all.set(0, net.transitions().size());
+        List<int[]> moves = new ArrayList<>();
+        long moveCount = 0;
+        for (int number = 0; number < states.size(); number++) {
+            moves.add(Ints.concat(steps(number, all), tick(number)));
+            moveCount += moves.getLast().length / 2;
+            if (states.size() > maxStates || moveCount > maxMoves) {
+                throw new SpaceLimitException("a component is too large alone");
+            }
+        }
+        return new Space(List.copyOf(states), List.copyOf(actions), List.copyOf(moves));
+    }
+
+    private int[] stored(int number, Predicate<Action> wanted) {
+        int[] all = storedMoves.get(number);
+        int[] moves = new int[all.length];
+        int length = 0;
+        for (int index = 0; index < all.length; index += 2) {
+            if (wanted.test(actions.get(all[index]))) {
+                moves[length++] = all[index];
+                moves[length++] = all[index + 1];
+            }
+        }
+        return Arrays.copyOf(moves, length);
+    }
+
+    private static boolean within(Action action, BitSet possible) {
+        for (int transition : action.fired()) {
+            if (!possible.get(transition)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Indexes the items that came with a stored space only when the first look-up needs them. */
+    private static <T> int intern(T item, List<T> items, Map<T, Integer> numbers) {
+        while (numbers.size() < items.size()) {
+            numbers.put(items.get(numbers.size()), numbers.size());
+        }
+        Integer known = numbers.putIfAbsent(item, items.size());
+        if (known != null) {
+            return known;
+        }
+        items.add(item);
+        return items.size() - 1;
+    }
+
+    private static List<Integer> driversFirst(LocalNet net) {
+        int count = net.transitions().size();
+        int[] waitingFor = new int[count];
+        ListMultimap<Integer, Integer> followers = ArrayListMultimap.create();
+        for (int index = 0; index < count; index++) {
+            for (LocalTransition.Trigger trigger : net.transitions().get(index).triggers()) {
+                for (int driver : trigger.drivers()) {
+                    followers.put(driver, index);
+                    waitingFor[index]++;
+                }
+            }
+        }
+        List<Integer> order = new ArrayList<>();
+        IntStream.range(0, count).filter(index -> waitingFor[index] == 0).forEach(order::add);
+        for (int done = 0; done < order.size(); done++) {
+            for (int follower : followers.get(order.get(done))) {
+                if (--waitingFor[follower] == 0) {
+                    order.add(follower);
+                }
+            }
+        }
+        return order;
+    }
+}

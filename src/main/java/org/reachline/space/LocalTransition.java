@@ -1,0 +1,54 @@
+package org.reachline.space;
+
+import java.util.List;
+import org.reachline.model.State;
+import org.reachline.model.Transition;
+
+/**
+ * A transition in its component's own indexes.
+ *
+ * @param tests of the component's own places
+ * @param conditions the tests of other places
+ * @param triggers must all be present: names joined by {@code or} form one trigger. Empty when spontaneous.
+ */
+record LocalTransition(
+        List<Transition.Take> takes,
+        List<Transition.Put> puts,
+        List<Transition.Test> tests,
+        List<Literal> conditions,
+        List<Trigger> triggers) {
+    /** Present when one of the component's own drivers fires, or the event input holds. */
+    record Trigger(List<Integer> drivers, int input) {
+        static final int NO_INPUT = -1;
+    }
+
+    boolean spontaneous() {
+        return triggers.isEmpty();
+    }
+
+    /** Whether the transition is feasible alone, given that its conditions hold. */
+    boolean enabled(State state) {
+        for (Transition.Take take : takes) {
+            long clock = state.clocks()[take.place()];
+            if (state.marking()[take.place()] < take.weight() || clock < take.earliest() || clock > take.latest()) {
+                return false;
+            }
+        }
+        for (Transition.Test test : tests) {
+            if (!test.holds(state.marking())) {
+                return false;
+            }
+        }
+        for (Literal condition : conditions) {
+            if (conditions.contains(condition.negated())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean hasOpenWindow(State state) {
+        return takes.stream().anyMatch(Transition.Take::hasDeadline)
+                && takes.stream().allMatch(take -> state.clocks()[take.place()] < take.latest());
+    }
+}

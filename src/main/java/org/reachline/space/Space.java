@@ -1,0 +1,17 @@
+package org.reachline.space;
+
+import java.util.List;
+import org.reachline.model.State;
+/**
+ * A component's complete space: every local state that some environment reaches, numbered breadth first from the
+ * declared state, which is 0. Equal components get equal numbers on every machine. Never changed after construction.
+ *
+ * @param states each over the component's own places, with configuration 0
+ * @param moves for each state, pairs of an index into {@code actions} and a target state. The move that fires nothing
+ *     is among them, and so is the tick, unless a transition is due whatever the inputs.
+ */
+public record Space(List<State> states, List<Action> actions, List<int[]> moves) {
+    public int size() {
+        return states.size();
+    }
+}

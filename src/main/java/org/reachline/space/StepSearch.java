@@ -1,0 +1,116 @@
+package org.reachline.space;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.model.Rules;
+import org.reachline.model.State;
+import org.reachline.space.LocalTransition.Trigger;
+
+/**
+ * Lists the actions of one local state by deciding, drivers first, whether each enabled transition fires. Only inputs
+ * that an enabled transition reads are asked about. For one use by one thread.
+ */
+final class StepSearch {
+    private static final int MAX_DECISIONS = 50_000;
+
+    private final LocalNet net;
+    private final List<Integer> candidates;
+    private final int[] tokensLeft;
+    private final List<Integer> fired = new ArrayList<>();
+    private final List<Literal> needs = new ArrayList<>();
+    private final List<Rival> rivals = new ArrayList<>();
+    private final List<Action> found = new ArrayList<>();
+    private int starters;
+    private int decisions;
+
+    /** A forced transition left out of the step: it must lack tokens, or one of its literals. */
+    private record Rival(LocalTransition transition, List<Literal> literals, boolean contested) {}
+
+    /** The candidates are enabled, and each stands after its drivers. */
+    StepSearch(LocalNet net, State state, List<Integer> candidates) {
+        this.net = net;
+        this.candidates = candidates;
+        this.tokensLeft = state.marking().clone();
+    }
+
+    List<Action> actions() {
+        decide(0);
+        return found;
+    }
+
+    private void decide(int position) {
+        if (++decisions > MAX_DECISIONS) {
+            throw new SpaceLimitException("a component has too many moves in one state");
+        }
+        for (int next = position; next < candidates.size(); next++) {
+            LocalTransition transition = net.transitions().get(candidates.get(next));
+            boolean barred = transition.spontaneous() && starters > 0 && net.rules().firing() == Rules.Firing.SINGLE;
+            Optional<List<Literal>> literals = barred || !fits(transition) ? Optional.empty() : literals(transition);
+            if (literals.isPresent()) {
+                include(next, transition, literals.get());
+                if (!transition.spontaneous()) {
+                    rivals.add(new Rival(transition, literals.get(), contested(next, transition)));
+                    decideIfViable(next + 1);
+                    rivals.removeLast();
+                    return;
+                }
+            }
+        }
+        List<List<Literal>> unless = rivals.stream()
+                .filter(rival -> fits(rival.transition()))
+                .map(Rival::literals)
+                .toList();
+        Action.of(starters > 0 ? Action.Kind.START : Action.Kind.REACT, fired, needs, unless)
+                .ifPresent(found::add);
+    }
+
+    private void include(int position, LocalTransition transition, List<Literal> literals) {
+        int starts = transition.spontaneous() ? 1 : 0;
+        transition.takes().forEach(take -> tokensLeft[take.place()] -= take.weight());
+        fired.add(candidates.get(position));
+        needs.addAll(literals);
+        starters += starts;
+        decideIfViable(position + 1);
+        starters -= starts;
+        needs.subList(needs.size() - literals.size(), needs.size()).clear();
+        fired.removeLast();
+        transition.takes().forEach(take -> tokensLeft[take.place()] += take.weight());
+    }
+
+    private void decideIfViable(int position) {
+        for (Rival rival : rivals) {
+            if (!rival.contested() && needs.containsAll(rival.literals())) {
+                return;
+            }
+        }
+        decide(position);
+    }
+
+    /** Returns what the environment must supply for the transition to join, or nothing if it cannot. */
+    private Optional<List<Literal>> literals(LocalTransition transition) {
+        List<Literal> literals = new ArrayList<>(transition.conditions());
+        for (Trigger trigger : transition.triggers()) {
+            if (Collections.disjoint(trigger.drivers(), fired)) {
+                if (trigger.input() == Trigger.NO_INPUT) {
+                    return Optional.empty();
+                }
+                literals.add(new Literal(trigger.input(), true));
+            }
+        }
+        boolean contradicts = literals.stream().anyMatch(literal -> needs.contains(literal.negated()));
+        return contradicts ? Optional.empty() : Optional.of(literals);
+    }
+
+    private boolean fits(LocalTransition transition) {
+        return transition.takes().stream().allMatch(take -> tokensLeft[take.place()] >= take.weight());
+    }
+
+    /** Whether a later candidate could take this transition's tokens away. */
+    private boolean contested(int position, LocalTransition transition) {
+        return candidates.subList(position + 1, candidates.size()).stream()
+                .flatMap(later -> net.transitions().get(later).takes().stream())
+                .anyMatch(other -> transition.takes().stream().anyMatch(take -> take.place() == other.place()));
+    }
+}

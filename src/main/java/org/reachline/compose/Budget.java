@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
 @FunctionalInterface
 public interface Budget {

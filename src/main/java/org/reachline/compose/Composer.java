@@ -1,10 +1,12 @@
 package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
+
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
+
 /** Answers tasks by composition. Thread-safe; one serves a whole process. */
 public final class Composer {
     public Composer(Store store, MemoryPool memory) {

@@ -2,5 +2,6 @@ package org.reachline.compose;
 
 import java.util.List;
 import org.reachline.task.Outcome;
+
 /** The answer to a task, with the component spaces that it came from. */
 public record Composition(Outcome outcome, List<ComponentUse> components) {}

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+
 /**
  * What a component does in one step or one unit of time, and under which inputs.
  *

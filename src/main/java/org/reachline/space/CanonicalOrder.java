@@ -3,8 +3,8 @@ package org.reachline.space;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.reachline.model.Transition;
 import org.reachline.canonical.LabelledGraph;
+import org.reachline.model.Transition;
 import org.reachline.space.LocalTransition.Trigger;
 
 /**

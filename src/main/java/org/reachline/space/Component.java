@@ -7,6 +7,7 @@ import java.util.List;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Rules;
+
 /**
  * Some basic instances, cut out of a configuration. Its places, transitions and inputs stand in a canonical order, so
  * components that differ only in names, order or surroundings have the same space. Immutable.

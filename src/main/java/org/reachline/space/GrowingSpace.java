@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
+
 /**
  * A component's space that numbers states and lists moves only when asked, for components that are huge or unbounded
  * alone, and for states that a switch carries in. It is never published unless completed. Not thread-safe.
@@ -71,7 +72,8 @@ public final class GrowingSpace {
         }
         State state = states.get(number);
         List<Integer> candidates = driversFirst.stream()
-                .filter(index -> possible.get(index) && net.transitions().get(index).enabled(state))
+                .filter(index ->
+                        possible.get(index) && net.transitions().get(index).enabled(state))
                 .toList();
         List<Action> found = new StepSearch(net, state, candidates).actions();
         int[] moves = new int[2 * found.size()];
@@ -91,7 +93,9 @@ public final class GrowingSpace {
         boolean windows = net.rules().timing() == Rules.Timing.WINDOWS;
         List<List<Literal>> due = new ArrayList<>();
         for (LocalTransition transition : net.transitions()) {
-            if (transition.spontaneous() && transition.enabled(state) && !(windows && transition.hasOpenWindow(state))) {
+            if (transition.spontaneous()
+                    && transition.enabled(state)
+                    && !(windows && transition.hasOpenWindow(state))) {
                 due.add(transition.conditions());
             }
         }

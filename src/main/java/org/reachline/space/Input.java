@@ -1,6 +1,7 @@
 package org.reachline.space;
 
 import java.util.List;
+
 /** Something that a component reads from the rest of its configuration, in the configuration's indexes. */
 public sealed interface Input {
     /** Holds when the step contains any of these transitions. They ascend. */

@@ -4,6 +4,7 @@ import java.util.List;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+
 /**
  * All that a component's space depends on, free of names and of the configuration around it.
  *

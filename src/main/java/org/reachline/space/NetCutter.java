@@ -1,6 +1,8 @@
 package org.reachline.space;
 
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +11,6 @@ import java.util.TreeSet;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
-import com.google.common.collect.Maps;
 import org.reachline.space.LocalTransition.Trigger;
 
 /** Rewrites some transitions of a configuration in local indexes, and turns what they read outside into inputs. */
@@ -37,7 +38,9 @@ final class NetCutter {
                 .toList();
         long[] stops = configuration.clockStops();
         return new LocalNet(
-                places.stream().map(place -> configuration.places().get(place).tokens()).toList(),
+                places.stream()
+                        .map(place -> configuration.places().get(place).tokens())
+                        .toList(),
                 places.stream().map(place -> stops[place]).toList(),
                 local,
                 inputs.size(),
@@ -81,7 +84,8 @@ final class NetCutter {
                     .sorted(Comparator.comparing(Trigger::toString))
                     .toList();
         }
-        return List.of(trigger(transition.triggers().stream().flatMap(List::stream).toList()));
+        return List.of(
+                trigger(transition.triggers().stream().flatMap(List::stream).toList()));
     }
 
     private Trigger trigger(List<Integer> drivers) {

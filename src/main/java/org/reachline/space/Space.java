@@ -2,6 +2,7 @@ package org.reachline.space;
 
 import java.util.List;
 import org.reachline.model.State;
+
 /**
  * A component's complete space: every local state that some environment reaches, numbered breadth first from the
  * declared state, which is 0. Equal components get equal numbers on every machine. Never changed after construction.

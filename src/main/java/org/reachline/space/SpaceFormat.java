@@ -1,6 +1,10 @@
 package org.reachline.space;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,11 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.model.State;
-import com.google.common.primitives.Ints;
-import java.nio.charset.StandardCharsets;
-import com.google.common.io.ByteArrayDataInput;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 
 /** The stored form of a space and of its key. Written by hand since it is read on the way to every first answer. */
 final class SpaceFormat {

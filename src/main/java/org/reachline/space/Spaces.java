@@ -1,10 +1,10 @@
 package org.reachline.space;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import java.util.Optional;
 import org.reachline.store.Store;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 
 /**
  * Finds component spaces in memory or in a store, and builds and publishes those that are missing. Only complete spaces
@@ -33,7 +33,8 @@ public final class Spaces {
     /** Returns the component's complete space, or nothing if that has too many states or moves. */
     public Optional<Found> find(Component component, int maxStates) {
         LocalNet net = component.net();
-        int limit = Math.min(maxStates, MAX_PLACES_TIMES_STATES / Math.max(1, net.tokens().size()));
+        int limit = Math.min(
+                maxStates, MAX_PLACES_TIMES_STATES / Math.max(1, net.tokens().size()));
         Optional<Survey> known = Optional.ofNullable(recent.getIfPresent(net))
                 .or(() -> store.get(SpaceFormat.key(net)).map(bytes -> SpaceFormat.read(bytes, net)))
                 .filter(survey -> survey.settles(limit));
@@ -46,7 +47,9 @@ public final class Spaces {
     }
 
     private static int weigh(LocalNet net, Survey survey) {
-        int states = survey.space().map(Space::size).orElse(0) + net.transitions().size() + 1;
-        return Ints.saturatedCast(states * (BYTES_PER_STATE + (long) BYTES_PER_PLACE * net.tokens().size()));
+        int states =
+                survey.space().map(Space::size).orElse(0) + net.transitions().size() + 1;
+        return Ints.saturatedCast(states
+                * (BYTES_PER_STATE + (long) BYTES_PER_PLACE * net.tokens().size()));
     }
 }

@@ -46,7 +46,8 @@ final class StepSearch {
         }
         for (int next = position; next < candidates.size(); next++) {
             LocalTransition transition = net.transitions().get(candidates.get(next));
-            boolean barred = transition.spontaneous() && starters > 0 && net.rules().firing() == Rules.Firing.SINGLE;
+            boolean barred =
+                    transition.spontaneous() && starters > 0 && net.rules().firing() == Rules.Firing.SINGLE;
             Optional<List<Literal>> literals = barred || !fits(transition) ? Optional.empty() : literals(transition);
             if (literals.isPresent()) {
                 include(next, transition, literals.get());

@@ -1,13 +1,15 @@
 package org.reachline.space;
 
 import java.util.Optional;
+
 /** What came of building a space under a limit: the complete space, or the knowledge that it is too large. */
 record Survey(int maxStates, Optional<Space> space) {
     private static final int MOVES_PER_STATE = 16;
 
     static Survey of(Component component, int maxStates) {
         try {
-            return new Survey(maxStates, Optional.of(new GrowingSpace(component).complete(maxStates, maxMoves(maxStates))));
+            return new Survey(
+                    maxStates, Optional.of(new GrowingSpace(component).complete(maxStates, maxMoves(maxStates))));
         } catch (SpaceLimitException _) {
             return new Survey(maxStates, Optional.empty());
         }

@@ -100,8 +100,13 @@ public final class GrowingSpace {
             }
         }
         return Action.of(Action.Kind.WAIT, List.of(), List.of(), due)
-                .map(action -> new int[] {intern(action, actions, actionNumbers), number(net.tick(state))})
+                .map(action -> new int[] {intern(action, actions, actionNumbers), later(number)})
                 .orElse(NO_MOVES);
+    }
+
+    /** Returns the state one unit of time later, whether or not a transition is due. */
+    public int later(int number) {
+        return number(net.tick(states.get(number)));
     }
 
     /** Lists every state and move, or throws {@link SpaceLimitException} past either limit. */

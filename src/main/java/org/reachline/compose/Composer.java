@@ -16,6 +16,7 @@ public final class Composer {
 
     /** Returns the complete answer, or throws {@link NoVerdictException} or whatever the budget throws. */
     public Composition compose(Task task, Budget budget) {
+        budget.poll(0);
         throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "composition cannot answer this model");
     }
 }

@@ -17,6 +17,7 @@ import org.reachline.model.State;
 /** The stored form of a space and of its key. Written by hand since it is read on the way to every first answer. */
 final class SpaceFormat {
     private static final byte[] KIND_AND_VERSION = "space 1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final List<Action.Kind> KINDS = List.of(Action.Kind.START, Action.Kind.REACT, Action.Kind.WAIT);
 
     private SpaceFormat() {}
 
@@ -103,7 +104,7 @@ final class SpaceFormat {
     }
 
     private static void writeAction(ByteArrayDataOutput out, Action action) {
-        out.writeByte(List.of(Action.Kind.values()).indexOf(action.kind()));
+        out.writeByte(KINDS.indexOf(action.kind()));
         writeList(out, action.fired(), out::writeInt);
         writeLiterals(out, action.needs());
         writeList(out, action.unless(), literals -> writeLiterals(out, literals));
@@ -111,10 +112,7 @@ final class SpaceFormat {
 
     private static Action readAction(ByteBuffer in) {
         return new Action(
-                Action.Kind.values()[in.get()],
-                readList(in, in::getInt),
-                readLiterals(in),
-                readList(in, () -> readLiterals(in)));
+                KINDS.get(in.get()), readList(in, in::getInt), readLiterals(in), readList(in, () -> readLiterals(in)));
     }
 
     private static void writeLiterals(ByteArrayDataOutput out, List<Literal> literals) {

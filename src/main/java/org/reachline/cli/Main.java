@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         subcommands = {
+            GenerateCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-
 import java.math.BigDecimal;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -26,28 +26,50 @@ final class GenerateCommand {
 
     /** Where the files go. */
     static final class Output {
-        @Option(names = {"-o", "--output"}, required = true, paramLabel = "DIR", description = "An empty or new folder.")
+        @Option(
+                names = {"-o", "--output"},
+                required = true,
+                paramLabel = "DIR",
+                description = "An empty or new folder.")
         private Path folder;
     }
 
     /** What the random choices start from. */
     static final class Seed {
-        @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The same seed gives the same files. Default: 1.")
+        @Option(
+                names = "--seed",
+                paramLabel = "N",
+                defaultValue = "1",
+                description = "The same seed gives the same files. Default: 1.")
         private long value;
     }
 
     /** The kind of line that is wanted. */
     static final class Shape {
-        @Option(names = "--class", paramLabel = "CLASS", defaultValue = "loose", description = "loose (the default), shared or slow.")
+        @Option(
+                names = "--class",
+                paramLabel = "CLASS",
+                defaultValue = "loose",
+                description = "loose (the default), shared or slow.")
         private LineClass lineClass;
 
-        @Option(names = "--pace", paramLabel = "PACE", description = "untimed, short, long or windows. Default: one that fits the class.")
+        @Option(
+                names = "--pace",
+                paramLabel = "PACE",
+                description = "untimed, short, long or windows. Default: one that fits the class.")
         private @Nullable Pace pace;
 
-        @Option(names = "--layout", paramLabel = "LAYOUT", description = "chain, robot, ring or reentrant. Default: one that fits the class.")
+        @Option(
+                names = "--layout",
+                paramLabel = "LAYOUT",
+                description = "chain, robot, ring or reentrant. Default: one that fits the class.")
         private @Nullable Layout layout;
 
-        @Option(names = "--modes", paramLabel = "N", defaultValue = "1", description = "Configurations in a cycle of switches that keep their parts, 1 to 5. Default: 1.")
+        @Option(
+                names = "--modes",
+                paramLabel = "N",
+                defaultValue = "1",
+                description = "Configurations in a cycle of switches that keep their parts, 1 to 5. Default: 1.")
         private int modes;
 
         LineBrief brief(long seed) {
@@ -62,10 +84,17 @@ final class GenerateCommand {
 
     @Command(name = "model", description = "Writes one production line of about the given size.")
     void model(
-            @Option(names = "--states", paramLabel = "N", required = true, converter = CountConverter.class, description = "How many states, such as 1e8.") long states,
+            @Option(
+                            names = "--states",
+                            paramLabel = "N",
+                            required = true,
+                            converter = CountConverter.class,
+                            description = "How many states, such as 1e8.")
+                    long states,
             @Mixin Shape shape,
             @Mixin Seed seed,
-            @Mixin Output output) throws IOException {
+            @Mixin Output output)
+            throws IOException {
         for (Manifest.Entry entry : Generator.line(shape.brief(seed.value), states, seed.value, output.folder)) {
             note("%s: about %.2g states", entry.name(), (double) entry.states());
         }
@@ -74,10 +103,18 @@ final class GenerateCommand {
 
     @Command(name = "night", description = "Writes yesterday's model, a night of revisions and their manifest.")
     void night(
-            @Option(names = "--largest", paramLabel = "N", defaultValue = "1e8", converter = CountConverter.class, description = "States of the largest configuration. Default: 1e8; a full night has 2e9.") long largest,
-            @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.") int revisions,
+            @Option(
+                            names = "--largest",
+                            paramLabel = "N",
+                            defaultValue = "1e8",
+                            converter = CountConverter.class,
+                            description = "States of the largest configuration. Default: 1e8; a full night has 2e9.")
+                    long largest,
+            @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.")
+                    int revisions,
             @Mixin Seed seed,
-            @Mixin Output output) throws IOException {
+            @Mixin Output output)
+            throws IOException {
         Manifest manifest = Generator.night(largest, revisions, seed.value, output.folder);
         Manifest.Totals totals = manifest.totals();
         note(
@@ -86,13 +123,22 @@ final class GenerateCommand {
                 manifest.configurations().size(),
                 (double) totals.states(),
                 100.0 * totals.changedStates() / totals.states());
-        manifest.revisions().forEach(revision -> print(output.folder.resolve(revision.folder()).resolve(ModelFiles.MAIN)));
+        manifest.revisions()
+                .forEach(revision ->
+                        print(output.folder.resolve(revision.folder()).resolve(ModelFiles.MAIN)));
     }
 
     @Command(name = "deep", description = "Writes a model whose state graph is deep and narrow.")
     void deep(
-            @Option(names = "--levels", paramLabel = "N", defaultValue = "50000", converter = CountConverter.class, description = "How deep. Default: 50000.") long levels,
-            @Mixin Output output) throws IOException {
+            @Option(
+                            names = "--levels",
+                            paramLabel = "N",
+                            defaultValue = "50000",
+                            converter = CountConverter.class,
+                            description = "How deep. Default: 50000.")
+                    long levels,
+            @Mixin Output output)
+            throws IOException {
         Generator.deep(levels, output.folder);
         print(output.folder.resolve(ModelFiles.MAIN));
     }

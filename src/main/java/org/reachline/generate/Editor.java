@@ -55,13 +55,15 @@ final class Editor {
         for (Delay delay : Delay.values()) {
             Equipment next = changed.with(delay, module.pace().drawTimer(random));
             if (random.nextBoolean() && differ(changed, next)) {
-                changes.add(Ascii.toLowerCase(delay.name()) + " time " + next.timer(delay).interval());
+                changes.add(Ascii.toLowerCase(delay.name()) + " time "
+                        + next.timer(delay).interval());
                 changed = next;
             }
         }
         return changes.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Edit(EditKind.TIMING, module.name(), String.join(", ", changes), plant.with(changed)));
+                : Optional.of(
+                        new Edit(EditKind.TIMING, module.name(), String.join(", ", changes), plant.with(changed)));
     }
 
     private Optional<Edit> add(EditKind kind, Plant plant, Equipment module, Option option) {

@@ -30,15 +30,21 @@ public record Manifest(
      */
     public record Totals(long states, long changedStates, long newStates) {
         Totals plus(Totals other) {
-            return new Totals(
-                    states + other.states, changedStates + other.changedStates, newStates + other.newStates);
+            return new Totals(states + other.states, changedStates + other.changedStates, newStates + other.newStates);
         }
     }
 
     /** One configuration. Those with the same {@code line} are joined in a cycle by switches that keep their parts. */
     public record Entry(String name, String line, LineClass lineClass, Pace pace, long states) {
         static List<Entry> of(Line line, Library library) {
-            return line.modes().stream().map(mode -> new Entry(mode.name(), line.name(), line.lineClass(), line.pace(), Math.round(GrowthModel.states(line, mode, library)))).toList();
+            return line.modes().stream()
+                    .map(mode -> new Entry(
+                            mode.name(),
+                            line.name(),
+                            line.lineClass(),
+                            line.pace(),
+                            Math.round(GrowthModel.states(line, mode, library))))
+                    .toList();
         }
     }
 

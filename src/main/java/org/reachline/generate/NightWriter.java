@@ -27,7 +27,11 @@ final class NightWriter {
     private static final int DRAWS_OF_ONE_KIND = 100;
 
     /** A revision as its owner remembers it, with the one that it was edited from. */
-    private record Draft(String folder, Plant plant, String subject, @Nullable Draft parent) {}
+    private record Draft(
+            String folder,
+            Plant plant,
+            String subject,
+            @Nullable Draft parent) {}
 
     private record Step(Draft parent, Edit edit) {}
 

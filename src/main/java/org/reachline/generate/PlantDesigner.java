@@ -24,9 +24,34 @@ final class PlantDesigner {
     private static final List<Double> LARGE_LINE_SHARES = List.of(0.65, 0.7, 0.95);
 
     private static final List<String> PRODUCTS = List.of(
-            "Gearbox", "Pump", "Valve", "Motor", "Brake", "Clutch", "Hinge", "Bearing", "Piston", "Sensor", "Nozzle",
-            "Filter", "Rotor", "Spring", "Damper", "Latch", "Pulley", "Relay", "Shaft", "Socket", "Switchgear", "Fan",
-            "Coupling", "Manifold", "Impeller", "Bracket", "Caliper", "Injector");
+            "Gearbox",
+            "Pump",
+            "Valve",
+            "Motor",
+            "Brake",
+            "Clutch",
+            "Hinge",
+            "Bearing",
+            "Piston",
+            "Sensor",
+            "Nozzle",
+            "Filter",
+            "Rotor",
+            "Spring",
+            "Damper",
+            "Latch",
+            "Pulley",
+            "Relay",
+            "Shaft",
+            "Socket",
+            "Switchgear",
+            "Fan",
+            "Coupling",
+            "Manifold",
+            "Impeller",
+            "Bracket",
+            "Caliper",
+            "Injector");
 
     private final Random random;
     private final double largest;
@@ -78,6 +103,7 @@ final class PlantDesigner {
     private LineBrief brief(LineClass lineClass, int rank, int modes) {
         boolean untimed = lineClass != LineClass.SLOW && rank >= LARGE_LINE_SHARES.size() && rank % 3 == 0;
         int turn = firstTurn + rank;
-        return new LineBrief(names.remove(), untimed ? Pace.UNTIMED : lineClass.pace(turn), lineClass.layout(turn), modes);
+        return new LineBrief(
+                names.remove(), untimed ? Pace.UNTIMED : lineClass.pace(turn), lineClass.layout(turn), modes);
     }
 }

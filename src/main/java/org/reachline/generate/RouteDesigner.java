@@ -60,11 +60,12 @@ final class RouteDesigner {
     }
 
     private void addRobot(List<Stage> route) {
-        List<Integer> handOvers =
-                Draws.shuffled(IntStream.range(1, route.size()).boxed().toList(), random).stream()
-                        .limit(random.nextInt(2, ROBOT_PORTS + 1))
-                        .sorted()
-                        .toList();
+        List<Integer> handOvers = Draws.shuffled(
+                        IntStream.range(1, route.size()).boxed().toList(), random)
+                .stream()
+                .limit(random.nextInt(2, ROBOT_PORTS + 1))
+                .sorted()
+                .toList();
         Stage robot = gear("robot", Kind.ROBOT);
         for (int visit = handOvers.size(); visit >= 1; visit--) {
             route.add(handOvers.get(visit - 1), robot.withVisit(visit));

@@ -31,7 +31,9 @@ public record Library(SortedMap<String, Equipment> modules) {
     }
 
     public List<Stage> stationsOn(List<Stage> route) {
-        return route.stream().filter(stage -> get(stage.module()).kind().isStation()).toList();
+        return route.stream()
+                .filter(stage -> get(stage.module()).kind().isStation())
+                .toList();
     }
 
     /** Returns every module that some mode of the line instantiates, at any depth. */

@@ -38,7 +38,9 @@ public enum LineClass {
 
     /** Returns the layout of one of this class's lines. Successive turns go through all that the class has. */
     public Layout layout(int turn) {
-        return this == SHARED ? List.of(Layout.ROBOT, Layout.RING, Layout.REENTRANT).get(Math.floorMod(turn, 3)) : Layout.CHAIN;
+        return this == SHARED
+                ? List.of(Layout.ROBOT, Layout.RING, Layout.REENTRANT).get(Math.floorMod(turn, 3))
+                : Layout.CHAIN;
     }
 
     /** Returns the name that options, files and manifests use. */

@@ -55,7 +55,8 @@ public record ModelFiles(SortedMap<String, String> texts) {
     /** Returns a narrow model whose farthest state is about {@code levels} edges from the initial one. */
     public static ModelFiles deep(int levels) {
         String order = String.valueOf(Math.ceilDiv(levels, LEVELS_PER_PART));
-        return new ModelFiles(new TreeMap<>(Map.of(MAIN, Template.named("deep").fill(Map.of("order", order), Set.of()))));
+        return new ModelFiles(new TreeMap<>(
+                Map.of(MAIN, Template.named("deep").fill(Map.of("order", order), Set.of()))));
     }
 
     public void writeTo(Path folder) throws IOException {

@@ -54,7 +54,7 @@ record Wiring(List<String> instances, List<String> connections, List<String> inv
     private void reserve(Stage robot, Stage destination, Library library) {
         connect(destination, "vacant", robot, "clear");
         invariants.add("invariant no_collision" + robot.visit() + " : not " + port(robot, "carrying") + " or "
-                        + emptyPlace(destination, library));
+                + emptyPlace(destination, library));
     }
 
     private static String port(Stage stage, String name) {

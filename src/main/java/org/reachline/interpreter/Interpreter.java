@@ -1,0 +1,181 @@
+package org.reachline.interpreter;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.reachline.model.Invariant;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import com.google.common.base.Suppliers;
+
+/**
+ * Gives the edges of a model's states as the language defines them. Idle time is jumped over, so a long timer costs
+ * nothing. Firing throws {@link NoVerdictException} if a place would overflow. Thread-safe.
+ */
+public final class Interpreter {
+    private final Model model;
+    private final List<Supplier<Net>> nets = new ArrayList<>();
+
+    public Interpreter(Model model) {
+        this.model = model;
+        model.configurations().forEach(configuration -> nets.add(Suppliers.memoize(() -> new Net(configuration))));
+    }
+
+    public State initial() {
+        return State.declared(model, model.initial());
+    }
+
+    /** Returns the edges that leave a state: steps by rising wait, then switches. */
+    public List<Edge> edges(State state) {
+        List<Edge> edges = new ArrayList<>();
+        forEachEdge(state, edges::add);
+        return edges;
+    }
+
+    /** Visits the {@link #edges} of a state without holding them all. */
+    public void forEachEdge(State state, Consumer<Edge> visitor) {
+        anyEdge(state, edge -> {
+            visitor.accept(edge);
+            return false;
+        });
+    }
+
+    /** Returns the label of the first edge that joins two states. */
+    public Optional<Move> moveBetween(State source, State target) {
+        List<Move> found = new ArrayList<>();
+        anyEdge(source, edge -> edge.target().equals(target) && found.add(edge.move()));
+        return found.stream().findFirst();
+    }
+
+    /** Returns the target of the edge with this label, if there is one. The other edges are not computed. */
+    public Optional<State> follow(State state, Move move) {
+        if (move.delay() < 0 || move.delay() > longestWait(state)) {
+            return Optional.empty();
+        }
+        return switch (move) {
+            case Move.Fire(long delay, List<Integer> step) -> {
+                Set<Integer> set = Set.copyOf(step);
+                boolean isStep = set.size() == step.size()
+                        && new Moment(net(state), state, delay).isStep(set, model.rules().firing());
+                yield isStep ? Optional.of(net(state).fire(state, delay, step)) : Optional.empty();
+            }
+            case Move.Reconfigure(long delay, int index) ->
+                index >= 0 && index < model.switches().size() && isOpen(state, index) && delay <= timeToSettle(state, index)
+                        ? Optional.of(reconfigure(state, delay, index))
+                        : Optional.empty();
+        };
+    }
+
+    /** Follows moves from a state until they end or one is no edge. */
+    public Replay replay(State start, List<Move> moves) {
+        State state = start;
+        int taken = 0;
+        for (Move move : moves) {
+            Optional<State> next = state.configuration() == Switch.OUTSIDE ? Optional.empty() : follow(state, move);
+            if (next.isEmpty()) {
+                return new Replay(state, taken, false);
+            }
+            state = next.get();
+            taken++;
+        }
+        return new Replay(state, taken, true);
+    }
+
+    public boolean isDeadlock(State state) {
+        return longestWait(state) == Window.NEVER
+                && IntStream.range(0, model.switches().size()).noneMatch(index -> isOpen(state, index));
+    }
+
+    /** Returns the indexes of the invariants of a state's configuration that are false in it, ascending. */
+    public List<Integer> violated(State state) {
+        List<Invariant> invariants = model.configurations().get(state.configuration()).invariants();
+        return IntStream.range(0, invariants.size())
+                .filter(index -> !invariants.get(index).formula().holds(state.marking()))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the wait after which some transition is due, or {@code Long.MAX_VALUE} if none ever is. */
+    public long longestWait(State state) {
+        Net net = net(state);
+        long wait = Window.NEVER;
+        for (int transition : net.spontaneous()) {
+            wait = Math.min(wait, Window.of(net.transition(transition), state).due(model.rules().timing()));
+        }
+        return wait;
+    }
+
+    private boolean anyEdge(State state, Predicate<Edge> wanted) {
+        long longestWait = longestWait(state);
+        return (longestWait != Window.NEVER && anyStep(state, longestWait, wanted)) || anySwitch(state, longestWait, wanted);
+    }
+
+    private boolean anyStep(State state, long longestWait, Predicate<Edge> wanted) {
+        Net net = net(state);
+        List<Integer> candidates = new ArrayList<>();
+        long shortestWait = longestWait;
+        for (int transition : net.spontaneous()) {
+            long opens = Window.of(net.transition(transition), state).opens();
+            if (opens <= longestWait) {
+                candidates.add(transition);
+                shortestWait = Math.min(shortestWait, opens);
+            }
+        }
+        return LongStream.rangeClosed(shortestWait, longestWait).anyMatch(delay -> new StepSearch(
+                        new Moment(net, state, delay),
+                        model.rules().firing(),
+                        step -> wanted.test(new Edge(new Move.Fire(delay, step), net.fire(state, delay, step))))
+                .run(candidates));
+    }
+
+    private boolean anySwitch(State state, long longestWait, Predicate<Edge> wanted) {
+        for (int index = 0; index < model.switches().size(); index++) {
+            long last = isOpen(state, index) ? Math.min(longestWait, timeToSettle(state, index)) : -1;
+            for (long delay = 0; delay <= last; delay++) {
+                if (wanted.test(new Edge(new Move.Reconfigure(delay, index), reconfigure(state, delay, index)))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean isOpen(State state, int switchIndex) {
+        Switch change = model.switches().get(switchIndex);
+        return change.source() == state.configuration() && change.guard().holds(state.marking());
+    }
+
+    /** Returns the wait after which all kept clocks stand still. Up to it, each wait leads to a different state. */
+    private long timeToSettle(State state, int switchIndex) {
+        return model.switches().get(switchIndex).kept().stream()
+                .mapToLong(kept -> net(state).timeToStop(state, kept.source()))
+                .max()
+                .orElse(0);
+    }
+
+    private State reconfigure(State state, long delay, int switchIndex) {
+        Switch change = model.switches().get(switchIndex);
+        if (change.target() == Switch.OUTSIDE) {
+            return Edge.OUTSIDE;
+        }
+        int[] marking = State.declared(model, change.target()).marking();
+        long[] clocks = new long[marking.length];
+        for (Switch.KeptPlace kept : change.kept()) {
+            marking[kept.target()] = state.marking()[kept.source()];
+            clocks[kept.target()] = net(state).clockAfter(state, delay, kept.source());
+        }
+        return new State(change.target(), marking, clocks);
+    }
+
+    private Net net(State state) {
+        return nets.get(state.configuration()).get();
+    }
+}

@@ -1,0 +1,18 @@
+package org.reachline.language.diagnostic;
+
+import org.reachline.model.Location;
+/** A running total that is held to a limit. Not thread-safe. */
+public final class Budget {
+    private final Limit limit;
+    private long spent;
+
+    public Budget(Limit limit) {
+        this.limit = limit;
+    }
+
+    /** Throws {@link ModelException} if the total passes the limit. */
+    public void spend(long amount, Location location) {
+        spent += amount;
+        limit.check(spent, location);
+    }
+}

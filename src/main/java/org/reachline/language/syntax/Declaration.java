@@ -1,0 +1,22 @@
+package org.reachline.language.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** A declaration at the top level of a file. */
+public sealed interface Declaration {
+    /** Reads another file, given relative to this one. */
+    record Import(Name path) implements Declaration {}
+
+    /** {@code initial}, {@code firing} or {@code timing}, with its value. */
+    record Setting(Name keyword, Name value) implements Declaration {}
+
+    /** A module; its parameters are its first members. */
+    record ModuleType(Name name, List<Member> members) implements Declaration {}
+
+    /** A configuration, with the one that it extends. */
+    record Configuration(Name name, @Nullable Name base, List<Member> members) implements Declaration {}
+
+    /** A switch; without {@code when}, its guard is an empty conjunction. */
+    record Switch(Name name, Name source, Name target, Expression guard, boolean keepsAll, List<Name> kept)
+            implements Declaration {}
+}

@@ -1,0 +1,56 @@
+package org.reachline.language.syntax;
+
+import static java.util.Objects.requireNonNull;
+import java.util.List;
+import java.util.Map;
+import org.reachline.language.diagnostic.Limit;
+import org.reachline.model.Formula;
+/** Parses a formula. */
+record ExpressionParser(Tokens tokens) {
+    private static final Map<String, Formula.Relation> RELATIONS = Map.of(
+            "<", Formula.Relation.LESS,
+            "<=", Formula.Relation.AT_MOST,
+            "==", Formula.Relation.EQUAL,
+            "!=", Formula.Relation.UNEQUAL,
+            ">=", Formula.Relation.AT_LEAST,
+            ">", Formula.Relation.GREATER);
+
+    Expression formula() {
+        return disjunction(0);
+    }
+
+    private Expression disjunction(int depth) {
+        List<Expression> parts = tokens.separated("or", () -> conjunction(depth));
+        return parts.size() == 1 ? parts.getFirst() : new Expression.Or(parts);
+    }
+
+    private Expression conjunction(int depth) {
+        List<Expression> parts = tokens.separated("and", () -> unary(depth));
+        return parts.size() == 1 ? parts.getFirst() : new Expression.And(parts);
+    }
+
+    private Expression unary(int depth) {
+        Limit.NESTING.check(depth, tokens.location());
+        if (tokens.accept("not")) {
+            return new Expression.Not(unary(depth + 1));
+        }
+        if (tokens.accept("(")) {
+            Expression inner = disjunction(depth + 1);
+            tokens.expect(")");
+            return inner;
+        }
+        List<Operand> left = sum();
+        if (RELATIONS.keySet().stream().anyMatch(tokens::at)) {
+            return new Expression.Comparison(left, requireNonNull(RELATIONS.get(tokens.take().text())), sum());
+        }
+        if (left.size() == 1 && left.getFirst() instanceof Reference place && !tokens.at("=")) {
+            return new Expression.Marked(place);
+        }
+        throw tokens.unexpected("a comparison (<, <=, ==, !=, >= or >)");
+    }
+
+    private List<Operand> sum() {
+        return tokens.separated(
+                "+", () -> tokens.at(Token.Kind.NAME) ? new Reference(tokens.separated(".", tokens::name)) : tokens.number());
+    }
+}

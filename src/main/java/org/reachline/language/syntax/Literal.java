@@ -1,0 +1,5 @@
+package org.reachline.language.syntax;
+
+import org.reachline.model.Location;
+/** A number as written. */
+public record Literal(int value, Location location) implements Operand {}

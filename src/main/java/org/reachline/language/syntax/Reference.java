@@ -1,0 +1,28 @@
+package org.reachline.language.syntax;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.reachline.model.Location;
+/** One name, or several joined by dots. */
+public record Reference(List<Name> parts) implements Operand {
+    public Name first() {
+        return parts.getFirst();
+    }
+
+    public Name last() {
+        return parts.getLast();
+    }
+
+    public boolean isLocal() {
+        return parts.size() == 1;
+    }
+
+    public String text() {
+        return parts.stream().map(Name::text).collect(Collectors.joining("."));
+    }
+
+    @Override
+    public Location location() {
+        return first().location();
+    }
+}

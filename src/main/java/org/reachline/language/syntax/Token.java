@@ -1,0 +1,27 @@
+package org.reachline.language.syntax;
+
+import org.reachline.model.Location;
+/** One word or sign of a file. The text of a name or string is in NFC. */
+record Token(Kind kind, String text, Location location) {
+    enum Kind {
+        NAME,
+        KEYWORD,
+        NUMBER,
+        STRING,
+        SIGN,
+        END
+    }
+
+    boolean is(String word) {
+        return (kind == Kind.KEYWORD || kind == Kind.SIGN) && text.equals(word);
+    }
+
+    String describe() {
+        return switch (kind) {
+            case END -> "the end of the file";
+            case KEYWORD -> "the reserved word '" + text + "'";
+            case STRING -> '"' + text + '"';
+            case NAME, NUMBER, SIGN -> "'" + text + "'";
+        };
+    }
+}

@@ -1,0 +1,76 @@
+package org.reachline.language.syntax;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.reachline.language.diagnostic.ModelException;
+/** Parses a transition, with its arcs and tests. */
+record TransitionParser(Tokens tokens) {
+    Member.Transition transition() {
+        Name name = tokens.name();
+        tokens.expect(":");
+        List<Member.Arc> takes = arcs(true);
+        tokens.expect("->");
+        List<Member.Arc> puts = arcs(false);
+        List<Member.Test> tests = tokens.accept("when") ? tokens.separated("and", this::test) : List.of();
+        if (tokens.at("or")) {
+            throw new ModelException(tokens.location(), "tests are joined only by 'and'; for 'or', write two transitions");
+        }
+        if (!tokens.accept("on")) {
+            return new Member.Transition(name, takes, puts, tests, List.of(), false);
+        }
+        List<Name> triggers = new ArrayList<>(List.of(tokens.name()));
+        boolean needsAll = tokens.at("and");
+        while (tokens.accept(needsAll ? "and" : "or")) {
+            triggers.add(tokens.name());
+        }
+        if (tokens.at("and") || tokens.at("or")) {
+            throw new ModelException(tokens.location(), "the names after 'on' cannot mix 'and' with 'or'");
+        }
+        if (tokens.at("when")) {
+            throw new ModelException(tokens.location(), "'when' must come before 'on'");
+        }
+        return new Member.Transition(name, takes, puts, tests, triggers, needsAll);
+    }
+
+    Member.Test test() {
+        boolean positive = !tokens.accept("not");
+        Reference subject = tokens.reference();
+        if (positive && (tokens.at(">=") || tokens.at("<"))) {
+            boolean atLeast = tokens.take().is(">=");
+            return new Member.Test(subject, tokens.number(), atLeast);
+        }
+        if (Stream.of(">=", "<", ">", "<=", "==", "!=", "=").anyMatch(tokens::at)) {
+            throw new ModelException(tokens.location(), "a test is written 'p', 'not p', 'p >= k' or 'p < k'");
+        }
+        return new Member.Test(subject, null, positive);
+    }
+
+    private List<Member.Arc> arcs(boolean timed) {
+        boolean any = tokens.at(Token.Kind.NAME) || tokens.at(Token.Kind.NUMBER);
+        return any ? tokens.separated("+", () -> arc(timed)) : List.of();
+    }
+
+    private Member.Arc arc(boolean timed) {
+        Operand first = tokens.number();
+        if (first instanceof Reference place && !tokens.at("*")) {
+            return interval(place.first(), new Literal(1, first.location()), timed);
+        }
+        tokens.expect("*");
+        return interval(tokens.name(), first, timed);
+    }
+
+    private Member.Arc interval(Name place, Operand weight, boolean timed) {
+        if (!tokens.accept("[")) {
+            return new Member.Arc(place, weight, new Literal(0, place.location()), null);
+        }
+        if (!timed) {
+            throw place.error("only an arc that takes tokens, left of '->', can have an interval");
+        }
+        Operand earliest = tokens.number();
+        tokens.expect(",");
+        Operand latest = tokens.accept("inf") ? null : tokens.number();
+        tokens.expect("]");
+        return new Member.Arc(place, weight, earliest, latest);
+    }
+}

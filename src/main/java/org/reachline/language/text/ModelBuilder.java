@@ -1,0 +1,66 @@
+package org.reachline.language.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.language.syntax.Declaration;
+import org.reachline.model.Configuration;
+import org.reachline.model.Location;
+import org.reachline.model.Model;
+import org.reachline.model.Rules;
+import org.reachline.model.Switch;
+/** Gathers the declarations of all files, then checks and flattens them. Use once. */
+public final class ModelBuilder {
+    private final Namespace<Block> modules = new Namespace<>("module");
+    private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
+    private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
+    private final Settings settings = new Settings();
+    private final Budget budget = new Budget(Limit.ELEMENTS);
+
+    public void add(Declaration declaration) {
+        switch (declaration) {
+            case Declaration.ModuleType module -> modules.declare(module.name(), new Block(module.name(), module.members()));
+            case Declaration.Configuration configuration -> configurations.declare(configuration.name(), configuration);
+            case Declaration.Switch change -> switches.declare(change.name(), change);
+            case Declaration.Setting setting -> settings.declare(setting);
+            case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
+        }
+    }
+
+    /** Returns the model, and tells a listener of each input that is left unconnected. */
+    public Model build(String mainFile, Consumer<OpenInput> openInputs) {
+        Rules rules = settings.rules();
+        Namespace<Block> blocks = checkedConfigurations();
+        if (blocks.size() == 0) {
+            throw new ModelException(new Location(mainFile, 1, 1), "the model has no configuration");
+        }
+        Namespace<Scope> roots = new Namespace<>("configuration");
+        List<Configuration> nets = new ArrayList<>();
+        for (Block block : blocks.values()) {
+            Scope root = new Scope(modules, block, budget);
+            Signals signals = new Signals(root, budget);
+            signals.openInputs(nets.size()).forEach(openInputs);
+            roots.declare(block.name, root);
+            nets.add(new Flattener(root, signals).flatten());
+        }
+        List<Switch> changes = switches.values().stream().map(new Switches(modules, roots, budget)::flatten).toList();
+        return new Model(nets, changes, rules, settings.initial(blocks));
+    }
+
+    private Namespace<Block> checkedConfigurations() {
+        Hierarchy hierarchy = new Hierarchy(modules);
+        ArcChecker arcs = new ArcChecker(modules);
+        Consumer<Block> check = block -> {
+            new BlockChecker(modules, block).check();
+            arcs.check(block);
+        };
+        hierarchy.partsFirst().forEach(check);
+        return Inheritance.resolve(configurations, configuration -> {
+            hierarchy.admit(configuration, budget);
+            check.accept(configuration);
+        });
+    }
+}

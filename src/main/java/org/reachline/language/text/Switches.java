@@ -1,0 +1,63 @@
+package org.reachline.language.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.Spelling;
+import org.reachline.language.syntax.Declaration;
+import org.reachline.language.syntax.Name;
+import org.reachline.model.Switch;
+/** Checks and flattens switches, given the tree of every configuration. */
+record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Budget budget) {
+    Switch flatten(Declaration.Switch declared) {
+        Scope source = configurations.get(declared.source());
+        Scope target = configurations.get(declared.target());
+        new Resolver(modules, source.block).formula(declared.guard());
+        budget.spend(source.children.size(), declared.name().location());
+        List<Switch.KeptPlace> places = new ArrayList<>();
+        for (Name instance : keptInstances(declared, source, target)) {
+            Scope from = source.child(instance);
+            int shift = target.child(instance).firstPlace - from.firstPlace;
+            budget.spend(from.endPlace - from.firstPlace, declared.name().location());
+            for (int place = from.firstPlace; place < from.endPlace; place++) {
+                places.add(new Switch.KeptPlace(place, place + shift));
+            }
+        }
+        return new Switch(
+                declared.name().text(),
+                configurations.indexOf(declared.source()),
+                configurations.indexOf(declared.target()),
+                new Formulas(source).flatten(declared.guard()),
+                places,
+                declared.name().location());
+    }
+
+    private static List<Name> keptInstances(Declaration.Switch declared, Scope source, Scope target) {
+        if (declared.keepsAll()) {
+            return source.children.stream()
+                    .map(child -> child.name)
+                    .filter(name -> target.block.instances.has(name) && alike(source.child(name), target.child(name)))
+                    .toList();
+        }
+        Namespace<Name> kept = new Namespace<>("instance");
+        for (Name name : declared.kept()) {
+            kept.declare(name, name);
+            if (!alike(instanceToKeep(source, name), instanceToKeep(target, name))) {
+                throw name.error("cannot keep %s: its module or arguments differ between %s and %s".formatted(name, source.name, target.name));
+            }
+        }
+        return kept.values();
+    }
+
+    private static Scope instanceToKeep(Scope configuration, Name name) {
+        if (!configuration.block.instances.has(name)) {
+            throw name.error("cannot keep %s: configuration %s has no such instance%s".formatted(
+                    name, configuration.name, Spelling.suggestion(name.text(), configuration.block.instances.names())));
+        }
+        return configuration.child(name);
+    }
+
+    private static boolean alike(Scope first, Scope second) {
+        return first.block.equals(second.block) && first.arguments.equals(second.arguments);
+    }
+}

@@ -1,0 +1,22 @@
+package org.reachline.warning;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+/** Phrases that messages share. */
+final class Words {
+    private static final int MOST_ITEMS = 4;
+
+    private Words() {}
+
+    /** Writes "a, b and c", or "a, b, c and 7 more" for a long list. The list must not be empty. */
+    static String list(Collection<String> items, String conjunction) {
+        List<String> shown = new ArrayList<>(items);
+        if (shown.size() > MOST_ITEMS) {
+            shown.subList(MOST_ITEMS - 1, shown.size()).clear();
+            shown.add((items.size() - shown.size()) + " more");
+        }
+        String last = shown.removeLast();
+        return shown.isEmpty() ? last : String.join(", ", shown) + " " + conjunction + " " + last;
+    }
+}

@@ -1,0 +1,63 @@
+package org.reachline.testing;
+
+import java.util.Map;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+import org.reachline.model.Model;
+import java.nio.charset.StandardCharsets;
+
+/** Reads models that a test gives as text. */
+public final class Models {
+    /** Has 8 states and 9 edges, and a deadlock in {@code Slow}. */
+    public static final String PUSHER = """
+            module Cylinder(travel) {
+              input event extend, retract
+              output event arrived = arrive
+              output condition home = retracted
+              place retracted = 1, moving, extended
+              transition start  : retracted -> moving on extend
+              transition arrive : moving[travel, inf] -> extended
+              transition back   : extended -> retracted on retract
+            }
+            module Pusher {
+              input event arrived
+              input condition home
+              output event push = go
+              output event pull = release
+              place idle = 1, waiting, holding, worn
+              transition go      : idle -> waiting when home
+              transition reached : waiting -> holding on arrived
+              transition release : holding[2, inf] -> idle
+              transition wear    : holding[2, inf] -> worn
+            }
+            configuration Fast {
+              instance ctl : Pusher
+              instance cyl : Cylinder(3)
+              connect ctl.push -> cyl.extend
+              connect ctl.pull -> cyl.retract
+              connect cyl.arrived -> ctl.arrived
+              connect cyl.home -> ctl.home
+              invariant held_out : not ctl.holding or cyl.extended
+            }
+            configuration Slow extends Fast {
+              instance cyl : Cylinder(5)
+            }
+            initial Fast
+            switch derate : Fast -> Slow when ctl.worn
+            """;
+
+    private Models() {}
+
+    public static Model parse(String text) {
+        return ModelReader.read(sources(text));
+    }
+
+    /** Returns a model of one file, named {@code main.tnces}. */
+    public static Sources sources(String text) {
+        return sources(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static Sources sources(byte[] bytes) {
+        return new Sources("main.tnces", Map.of("main.tnces", bytes));
+    }
+}

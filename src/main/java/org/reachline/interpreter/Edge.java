@@ -3,6 +3,7 @@ package org.reachline.interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+
 /** One edge that leaves a state. */
 public record Edge(Move move, State target) {
     /** The target of every switch that leads {@link Switch#OUTSIDE}. */

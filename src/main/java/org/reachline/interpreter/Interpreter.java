@@ -1,5 +1,6 @@
 package org.reachline.interpreter;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,6 @@ import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import com.google.common.base.Suppliers;
 
 /**
  * Gives the edges of a model's states as the language defines them. Idle time is jumped over, so a long timer costs
@@ -64,11 +64,15 @@ public final class Interpreter {
             case Move.Fire(long delay, List<Integer> step) -> {
                 Set<Integer> set = Set.copyOf(step);
                 boolean isStep = set.size() == step.size()
-                        && new Moment(net(state), state, delay).isStep(set, model.rules().firing());
+                        && new Moment(net(state), state, delay)
+                                .isStep(set, model.rules().firing());
                 yield isStep ? Optional.of(net(state).fire(state, delay, step)) : Optional.empty();
             }
             case Move.Reconfigure(long delay, int index) ->
-                index >= 0 && index < model.switches().size() && isOpen(state, index) && delay <= timeToSettle(state, index)
+                index >= 0
+                                && index < model.switches().size()
+                                && isOpen(state, index)
+                                && delay <= timeToSettle(state, index)
                         ? Optional.of(reconfigure(state, delay, index))
                         : Optional.empty();
         };
@@ -96,7 +100,8 @@ public final class Interpreter {
 
     /** Returns the indexes of the invariants of a state's configuration that are false in it, ascending. */
     public List<Integer> violated(State state) {
-        List<Invariant> invariants = model.configurations().get(state.configuration()).invariants();
+        List<Invariant> invariants =
+                model.configurations().get(state.configuration()).invariants();
         return IntStream.range(0, invariants.size())
                 .filter(index -> !invariants.get(index).formula().holds(state.marking()))
                 .boxed()
@@ -108,14 +113,18 @@ public final class Interpreter {
         Net net = net(state);
         long wait = Window.NEVER;
         for (int transition : net.spontaneous()) {
-            wait = Math.min(wait, Window.of(net.transition(transition), state).due(model.rules().timing()));
+            wait = Math.min(
+                    wait,
+                    Window.of(net.transition(transition), state)
+                            .due(model.rules().timing()));
         }
         return wait;
     }
 
     private boolean anyEdge(State state, Predicate<Edge> wanted) {
         long longestWait = longestWait(state);
-        return (longestWait != Window.NEVER && anyStep(state, longestWait, wanted)) || anySwitch(state, longestWait, wanted);
+        return (longestWait != Window.NEVER && anyStep(state, longestWait, wanted))
+                || anySwitch(state, longestWait, wanted);
     }
 
     private boolean anyStep(State state, long longestWait, Predicate<Edge> wanted) {
@@ -129,11 +138,12 @@ public final class Interpreter {
                 shortestWait = Math.min(shortestWait, opens);
             }
         }
-        return LongStream.rangeClosed(shortestWait, longestWait).anyMatch(delay -> new StepSearch(
-                        new Moment(net, state, delay),
-                        model.rules().firing(),
-                        step -> wanted.test(new Edge(new Move.Fire(delay, step), net.fire(state, delay, step))))
-                .run(candidates));
+        return LongStream.rangeClosed(shortestWait, longestWait)
+                .anyMatch(delay -> new StepSearch(
+                                new Moment(net, state, delay),
+                                model.rules().firing(),
+                                step -> wanted.test(new Edge(new Move.Fire(delay, step), net.fire(state, delay, step))))
+                        .run(candidates));
     }
 
     private boolean anySwitch(State state, long longestWait, Predicate<Edge> wanted) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+
 /** A state after a wait: decides which sets of transitions are feasible, and which are steps. */
 record Moment(Net net, State state, long delay) {
     boolean feasibleAlone(int transition) {

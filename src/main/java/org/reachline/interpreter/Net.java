@@ -7,6 +7,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.task.NoVerdictException;
+
 /** One configuration with what follows from its structure alone. Immutable. */
 final class Net {
     private final Configuration configuration;

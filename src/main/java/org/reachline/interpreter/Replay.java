@@ -1,6 +1,7 @@
 package org.reachline.interpreter;
 
 import org.reachline.model.State;
+
 /**
  * How far a list of moves led.
  *

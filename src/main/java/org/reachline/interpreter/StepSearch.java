@@ -1,11 +1,11 @@
 package org.reachline.interpreter;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.reachline.model.Rules;
-import com.google.common.collect.ImmutableSet;
 
 /** Offers each step of one moment, once, to a predicate. Every method returns true as soon as one is accepted. */
 record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> wanted) {
@@ -35,8 +35,10 @@ record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> w
      * step, so the search branches only on those that compete, not on the order of joining.
      */
     private boolean complete(Set<Integer> partial, Set<Integer> leftOut) {
-        Set<Integer> possible = moment.closure(partial, forced -> !leftOut.contains(forced) && moment.admits(partial, forced));
-        Set<Integer> set = moment.closure(partial, forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
+        Set<Integer> possible =
+                moment.closure(partial, forced -> !leftOut.contains(forced) && moment.admits(partial, forced));
+        Set<Integer> set =
+                moment.closure(partial, forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
         Optional<Integer> contested = moment.triggered(set, possible::contains);
         if (contested.isPresent()) {
             return complete(with(set, contested.get()), leftOut) || complete(set, with(leftOut, contested.get()));

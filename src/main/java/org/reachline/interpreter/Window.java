@@ -3,6 +3,7 @@ package org.reachline.interpreter;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+
 /** The waits, from {@code opens} to {@code closes} inclusive, after which a transition is feasible alone. */
 record Window(long opens, long closes) {
     static final long NEVER = Long.MAX_VALUE;

@@ -1,6 +1,5 @@
 package org.reachline.language;
 
-
 import com.google.common.io.Files;
 
 /** Works out from names alone which file an import means. */

@@ -12,6 +12,7 @@ import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.FileParser;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Location;
+
 /** Visits the declarations of a file and its imports, each file once and where it is first imported. Use once. */
 final class ImportWalk {
     private final Importer importer;
@@ -37,7 +38,8 @@ final class ImportWalk {
                 if (visited.add(file.name())) {
                     Limit.FILES.check(visited.size(), path.location());
                     if (file.isXml()) {
-                        throw path.error("cannot import " + path + ": it is XML, and only .tnces files can be imported");
+                        throw path.error(
+                                "cannot import " + path + ": it is XML, and only .tnces files can be imported");
                     }
                     parse(file).reversed().forEach(pending::push);
                 }

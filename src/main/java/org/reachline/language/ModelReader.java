@@ -10,6 +10,7 @@ import org.reachline.language.syntax.Name;
 import org.reachline.language.text.ModelBuilder;
 import org.reachline.language.text.OpenInput;
 import org.reachline.model.Model;
+
 /**
  * Reads {@code .tnces} and PNML models, plain or gzipped. Whatever the bytes, the result is a model that obeys every
  * rule of the language, or a {@link ModelException}. Thread-safe.
@@ -27,7 +28,11 @@ public final class ModelReader {
 
     public static ParsedModel parse(Sources sources) {
         Limit.FILES.check(sources.files().size(), sources.main());
-        Limit.STORED_BYTES.check(sources.files().values().stream().mapToLong(bytes -> bytes.length).sum(), sources.main());
+        Limit.STORED_BYTES.check(
+                sources.files().values().stream()
+                        .mapToLong(bytes -> bytes.length)
+                        .sum(),
+                sources.main());
         SourceFile main = find(sources, sources.main())
                 .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
         return readText(sources, main);
@@ -43,8 +48,10 @@ public final class ModelReader {
 
     private static SourceFile imported(Sources sources, Name path) {
         String importer = path.location().file();
-        String name = sources.links().getOrDefault(ImportPaths.join(importer, path.text()), ImportPaths.resolve(importer, path.text()));
-        return find(sources, name).orElseThrow(() -> path.error("cannot import " + path + ": it is not among the model's files"));
+        String name = sources.links()
+                .getOrDefault(ImportPaths.join(importer, path.text()), ImportPaths.resolve(importer, path.text()));
+        return find(sources, name)
+                .orElseThrow(() -> path.error("cannot import " + path + ": it is not among the model's files"));
     }
 
     private static Optional<SourceFile> find(Sources sources, String name) {

@@ -1,8 +1,12 @@
 package org.reachline.language;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -12,9 +16,6 @@ import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Location;
-import java.io.InputStream;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.InvalidPathException;
 
 /** Reads a model's files from disk: the only part of reading that does. Use once. */
 final class SourceCollector {

@@ -1,22 +1,26 @@
 package org.reachline.language;
 
-import java.io.IOException;
-import java.util.Objects;
-import org.reachline.language.diagnostic.ModelException;
+import com.google.common.primitives.Shorts;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.reachline.language.diagnostic.ModelException;
 
 /** One file as stored. Its format is told by its content, never by its name. */
 record SourceFile(String name, byte[] stored) {
     /** Over bytes: a '<' after nothing but white space, byte-order marks and the zeros of UTF-16. */
     private static final Pattern XML_START = Pattern.compile("[\\s\\x00\\xEF\\xBB\\xBF\\xFE\\xFF]*<");
+
     private static final int PROBE_BYTES = 4096;
 
     boolean isXml() {
-        return XML_START.matcher(new String(firstBytes(PROBE_BYTES), StandardCharsets.ISO_8859_1)).lookingAt();
+        return XML_START
+                .matcher(new String(firstBytes(PROBE_BYTES), StandardCharsets.ISO_8859_1))
+                .lookingAt();
     }
 
     /** Returns at most this many bytes of the content. */
@@ -31,11 +35,13 @@ record SourceFile(String name, byte[] stored) {
     /** Opens the content, unpacked if it is gzipped. The caller must limit how much it reads. */
     InputStream open() throws IOException {
         InputStream bytes = new ByteArrayInputStream(stored);
-        boolean gzipped = stored.length >= 2 && (stored[0] & 0xFF | (stored[1] & 0xFF) << 8) == GZIPInputStream.GZIP_MAGIC;
+        boolean gzipped = stored.length >= 2 && Shorts.fromBytes(stored[1], stored[0]) == (short) GZIPInputStream.GZIP_MAGIC;
         return gzipped ? new GZIPInputStream(bytes, PROBE_BYTES) : bytes;
     }
 
     ModelException damaged(IOException cause) {
-        return new ModelException(name, "the gzip data is damaged or cut short: " + Objects.toString(cause.getMessage(), "unexpected end"));
+        return new ModelException(
+                name,
+                "the gzip data is damaged or cut short: " + Objects.toString(cause.getMessage(), "unexpected end"));
     }
 }

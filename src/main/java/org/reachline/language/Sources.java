@@ -1,13 +1,14 @@
 package org.reachline.language;
 
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Maps;
-import com.google.common.collect.ImmutableSortedMap;
 
 /**
  * All the files of one model, as stored on disk: what a client sends to a cluster. Names are only labels, and reading
@@ -34,7 +35,10 @@ public record Sources(String main, Map<String, byte[]> files, Map<String, String
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Sources that && main.equals(that.main) && links.equals(that.links) && contents().equals(that.contents());
+        return other instanceof Sources that
+                && main.equals(that.main)
+                && links.equals(that.links)
+                && contents().equals(that.contents());
     }
 
     @Override

@@ -8,22 +8,34 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+
 /** Puts into words what keeps transitions from firing in one state. */
 record Obstacles(Configuration configuration, State state) {
     private static final int MOST_ITEMS = 5;
 
     /** Explains the transitions that have their tokens; failing those, the ones that have some; failing those, why none has. */
     List<String> of(Instance instance) {
-        List<Transition> all = instance.transitions().stream().map(configuration.transitions()::get).toList();
-        List<Transition> nearest = all.stream().filter(transition -> transition.takes().stream().allMatch(this::hasTokens)).toList();
+        List<Transition> all = instance.transitions().stream()
+                .map(configuration.transitions()::get)
+                .toList();
+        List<Transition> nearest = all.stream()
+                .filter(transition -> transition.takes().stream().allMatch(this::hasTokens))
+                .toList();
         if (nearest.isEmpty()) {
-            nearest = all.stream().filter(transition -> transition.takes().stream().anyMatch(take -> tokens(take) > 0)).toList();
+            nearest = all.stream()
+                    .filter(transition -> transition.takes().stream().anyMatch(take -> tokens(take) > 0))
+                    .toList();
         }
         if (nearest.isEmpty()) {
-            List<String> marked = instance.places().stream().filter(place -> state.marking()[place] > 0).map(this::name).toList();
-            return List.of(marked.isEmpty() ? "it holds no tokens" : "no transition takes from " + Words.list(marked, "or"));
+            List<String> marked = instance.places().stream()
+                    .filter(place -> state.marking()[place] > 0)
+                    .map(this::name)
+                    .toList();
+            return List.of(
+                    marked.isEmpty() ? "it holds no tokens" : "no transition takes from " + Words.list(marked, "or"));
         }
-        List<String> reasons = new ArrayList<>(nearest.stream().limit(MOST_ITEMS).map(this::explain).toList());
+        List<String> reasons = new ArrayList<>(
+                nearest.stream().limit(MOST_ITEMS).map(this::explain).toList());
         if (nearest.size() > MOST_ITEMS) {
             reasons.add("and " + (nearest.size() - MOST_ITEMS) + " more transitions");
         }
@@ -37,17 +49,26 @@ record Obstacles(Configuration configuration, State state) {
                 needs.add(tokensIn(take.weight(), take.place()));
             }
         }
-        transition.tests().stream().filter(test -> !test.holds(state.marking())).map(this::condition).forEach(needs::add);
+        transition.tests().stream()
+                .filter(test -> !test.holds(state.marking()))
+                .map(this::condition)
+                .forEach(needs::add);
         if (!transition.spontaneous()) {
-            needs.add(transition.triggers().stream().map(this::event).distinct()
+            needs.add(transition.triggers().stream()
+                    .map(this::event)
+                    .distinct()
                     .collect(Collectors.joining(transition.needsAllTriggers() ? " together with " : " or ")));
         }
         Optional<String> missed = transition.takes().stream()
                 .filter(take -> state.clocks()[take.place()] > take.latest())
-                .map(take -> "has missed the window [%s, %s] of %s".formatted(take.earliest(), take.latest(), name(take.place())))
+                .map(take -> "has missed the window [%s, %s] of %s"
+                        .formatted(take.earliest(), take.latest(), name(take.place())))
                 .findFirst();
         return transition.name() + " "
-                + missed.orElse(needs.isEmpty() ? "needs its intervals to be open together, and they never are" : "waits for " + Words.list(needs, "and"));
+                + missed.orElse(
+                        needs.isEmpty()
+                                ? "needs its intervals to be open together, and they never are"
+                                : "waits for " + Words.list(needs, "and"));
     }
 
     private String condition(Transition.Test test) {
@@ -57,11 +78,15 @@ record Obstacles(Configuration configuration, State state) {
         if (test.atLeast()) {
             return tokensIn(test.threshold(), test.place());
         }
-        return test.threshold() == 1 ? name(test.place()) + " to be empty" : "fewer than " + tokensIn(test.threshold(), test.place());
+        return test.threshold() == 1
+                ? name(test.place()) + " to be empty"
+                : "fewer than " + tokensIn(test.threshold(), test.place());
     }
 
     private String event(List<Integer> drivers) {
-        List<String> names = drivers.stream().map(driver -> configuration.transitions().get(driver).name()).toList();
+        List<String> names = drivers.stream()
+                .map(driver -> configuration.transitions().get(driver).name())
+                .toList();
         return names.isEmpty() ? "an event input that is not connected" : "an event from " + Words.list(names, "or");
     }
 

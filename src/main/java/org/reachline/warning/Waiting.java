@@ -6,6 +6,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+
 /** Why one basic instance cannot move: a sentence for each of its transitions that comes nearest to firing. */
 public record Waiting(String instance, List<String> reasons) {
     /** Explains a state in which no step is possible. Instances without transitions are left out. */
@@ -15,7 +16,8 @@ public record Waiting(String instance, List<String> reasons) {
         return configuration.instances().stream()
                 .flatMap(Waiting::withDescendants)
                 .filter(instance -> !instance.transitions().isEmpty())
-                .map(instance -> new Waiting(instance.path().isEmpty() ? instance.module() : instance.path(), obstacles.of(instance)))
+                .map(instance -> new Waiting(
+                        instance.path().isEmpty() ? instance.module() : instance.path(), obstacles.of(instance)))
                 .toList();
     }
 

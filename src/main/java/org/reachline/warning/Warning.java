@@ -1,6 +1,7 @@
 package org.reachline.warning;
 
 import org.reachline.model.Location;
+
 /** A sign that a model may not mean what its author thinks. It never changes a verdict. */
 public record Warning(Kind kind, Location location, String message) {
     /** What was noticed. */

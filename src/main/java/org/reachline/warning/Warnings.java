@@ -17,7 +17,10 @@ public final class Warnings {
         for (int index = 0; index < shares.size(); index++) {
             Configuration configuration = parsed.model().configurations().get(index);
             if (shares.get(index).states().signum() == 0) {
-                warnings.add(new Warning(Kind.NEVER_ENTERED, configuration.location(), "configuration " + configuration.name() + " is never entered"));
+                warnings.add(new Warning(
+                        Kind.NEVER_ENTERED,
+                        configuration.location(),
+                        "configuration " + configuration.name() + " is never entered"));
             }
         }
         return warnings;

@@ -3,6 +3,7 @@ package org.reachline.warning;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+
 /** Phrases that messages share. */
 final class Words {
     private static final int MOST_ITEMS = 4;

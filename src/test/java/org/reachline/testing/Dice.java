@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+
 /** Seeded choices. */
 final class Dice {
     private final SplittableRandom random;

@@ -1,6 +1,7 @@
 package org.reachline.testing;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,7 +14,6 @@ import org.reachline.language.Sources;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Model;
 import org.reachline.task.Task;
-import java.nio.charset.StandardCharsets;
 
 /** The text of a random model, spread over one file or several, with seeded edits. Immutable. */
 public final class Draft {
@@ -72,7 +72,9 @@ public final class Draft {
         String before = structure();
         return Stream.generate(() -> new Draft(Edits.changed(sections, dice), fileCount))
                 .limit(10_000)
-                .filter(draft -> draft.isValid() && !draft.structure().equals(before) && draft.hasStatesBetween(1, RandomModels.STATE_LIMIT))
+                .filter(draft -> draft.isValid()
+                        && !draft.structure().equals(before)
+                        && draft.hasStatesBetween(1, RandomModels.STATE_LIMIT))
                 .findFirst()
                 .orElseThrow();
     }

@@ -15,28 +15,49 @@ final class Edits {
     private static final Pattern LIST = Pattern.compile("(?<=: |-> )[^:>]+ \\+ [^:>]+?(?= ->| when | on |$)");
     private static final Set<String> FIXED_WORDS = Set.of(
             ("module configuration extends initial switch when keep all input output event condition or and not place "
-                    + "transition on inf instance connect remove disconnect invariant firing timing single concurrent windows earliest").split(" "));
+                            + "transition on inf instance connect remove disconnect invariant firing timing single concurrent windows earliest")
+                    .split(" "));
     private static final List<List<String>> REPLACEMENTS = List.of(
-            List.of(" and ", " or "), List.of(" or ", " and "), List.of("not ", ""), List.of(" when ", " when not "),
-            List.of("inf]", "5]"), List.of(" keep all", ""), List.of(" < ", " >= "), List.of(" <= ", " < "), List.of("^connect .*", ""));
+            List.of(" and ", " or "),
+            List.of(" or ", " and "),
+            List.of("not ", ""),
+            List.of(" when ", " when not "),
+            List.of("inf]", "5]"),
+            List.of(" keep all", ""),
+            List.of(" < ", " >= "),
+            List.of(" <= ", " < "),
+            List.of("^connect .*", ""));
 
     private Edits() {}
 
     static List<Section> renamed(List<Section> sections, Dice dice) {
         Map<String, String> names = new HashMap<>();
-        UnaryOperator<String> rename = line -> WORD.matcher(line).replaceAll(match -> FIXED_WORDS.contains(match.group())
-                ? match.group()
-                : names.computeIfAbsent(match.group(), _ -> dice.of("a", "Z", "_", "é", "ж", "站") + dice.between(0, 999) + "_" + names.size()));
+        UnaryOperator<String> rename = line -> WORD.matcher(line)
+                .replaceAll(match -> FIXED_WORDS.contains(match.group())
+                        ? match.group()
+                        : names.computeIfAbsent(
+                                match.group(),
+                                _ -> dice.of("a", "Z", "_", "é", "ж", "站") + dice.between(0, 999) + "_"
+                                        + names.size()));
         return sections.stream()
-                .map(section -> new Section(rename.apply(section.header()), section.members().stream().map(rename).toList()))
+                .map(section -> new Section(
+                        rename.apply(section.header()),
+                        section.members().stream().map(rename).toList()))
                 .toList();
     }
 
     static List<Section> reordered(List<Section> sections, Dice dice) {
-        UnaryOperator<String> shuffleArcs = line -> !line.startsWith("transition ") ? line
-                : LIST.matcher(line).replaceAll(match -> String.join(" + ", dice.shuffled(List.of(match.group().split(" \\+ ")))));
+        UnaryOperator<String> shuffleArcs = line -> !line.startsWith("transition ")
+                ? line
+                : LIST.matcher(line)
+                        .replaceAll(match -> String.join(
+                                " + ", dice.shuffled(List.of(match.group().split(" \\+ ")))));
         return dice.shuffled(sections).stream()
-                .map(section -> new Section(section.header(), dice.shuffled(section.members()).stream().map(shuffleArcs).toList()))
+                .map(section -> new Section(
+                        section.header(),
+                        dice.shuffled(section.members()).stream()
+                                .map(shuffleArcs)
+                                .toList()))
                 .toList();
     }
 
@@ -65,7 +86,8 @@ final class Edits {
 
     private static String changed(String line, Dice dice) {
         if (dice.chance(0.3)) {
-            return NUMBER.matcher(line).replaceFirst(match -> String.valueOf(Long.parseLong(match.group()) + dice.of(List.of(-1, 1))));
+            return NUMBER.matcher(line)
+                    .replaceFirst(match -> String.valueOf(Long.parseLong(match.group()) + dice.of(List.of(-1, 1))));
         }
         List<String> replacement = dice.of(REPLACEMENTS);
         return line.replaceFirst(replacement.getFirst(), replacement.getLast());

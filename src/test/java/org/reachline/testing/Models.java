@@ -1,10 +1,10 @@
 package org.reachline.testing;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.model.Model;
-import java.nio.charset.StandardCharsets;
 
 /** Reads models that a test gives as text. */
 public final class Models {

@@ -23,6 +23,7 @@ import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
+
 /** Answers a task by breadth-first search with the interpreter: the yardstick for every engine. Witnesses are shortest. */
 public final class PlainExplorer {
     private static final long DEFAULT_LIMIT = 2_000_000;
@@ -81,11 +82,16 @@ public final class PlainExplorer {
         Replay replay = interpreter.replay(State.declared(model, witness.entry()), witness.moves());
         Goal goal = witness.goal();
         State end = replay.end();
-        return replay.complete() && end.configuration() == goal.configuration() && switch (goal.kind()) {
-            case DEADLOCK -> interpreter.isDeadlock(end);
-            case INVARIANT -> interpreter.violated(end).contains(goal.index());
-            case EXIT -> interpreter.follow(end, new Move.Reconfigure(0, goal.index())).isPresent();
-        };
+        return replay.complete()
+                && end.configuration() == goal.configuration()
+                && switch (goal.kind()) {
+                    case DEADLOCK -> interpreter.isDeadlock(end);
+                    case INVARIANT -> interpreter.violated(end).contains(goal.index());
+                    case EXIT ->
+                        interpreter
+                                .follow(end, new Move.Reconfigure(0, goal.index()))
+                                .isPresent();
+                };
     }
 
     private Outcome run(List<Integer> entries) {
@@ -93,7 +99,8 @@ public final class PlainExplorer {
         while (!frontier.isEmpty()) {
             expand(frontier.remove());
         }
-        List<Share> shares = IntStream.range(0, counts.size()).mapToObj(this::share).toList();
+        List<Share> shares =
+                IntStream.range(0, counts.size()).mapToObj(this::share).toList();
         return new Outcome(true, shares, List.copyOf(witnesses.values()), new Work(arrivals.size(), 0, 0, 0, 0, 0));
     }
 
@@ -145,10 +152,13 @@ public final class PlainExplorer {
 
     private Share share(int configuration) {
         Counts count = counts.get(configuration);
-        List<Integer> neverFired = IntStream.range(0, model.configurations().get(configuration).transitions().size())
+        List<Integer> neverFired = IntStream.range(
+                        0,
+                        model.configurations().get(configuration).transitions().size())
                 .filter(transition -> !count.fired.get(transition))
                 .boxed()
                 .toList();
-        return new Share(BigInteger.valueOf(count.states), BigInteger.valueOf(count.edges), neverFired, count.switchOnly);
+        return new Share(
+                BigInteger.valueOf(count.states), BigInteger.valueOf(count.edges), neverFired, count.switchOnly);
     }
 }

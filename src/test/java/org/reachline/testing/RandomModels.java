@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.task.Task;
+
 /** Seeded, small, bounded models that between them use every feature of the language. */
 public final class RandomModels {
     /** No model from here has more states. */
@@ -17,6 +18,7 @@ public final class RandomModels {
     private final List<Section> sections = new ArrayList<>();
     /** For each instance of the first configuration, the path to a basic module inside it. */
     private final List<String> leaves = new ArrayList<>();
+
     private final List<String> connections = new ArrayList<>();
 
     private RandomModels(Dice dice) {
@@ -43,14 +45,22 @@ public final class RandomModels {
         Dice dice = new Dice(~seed);
         List<Switch> switches = model.switches().stream()
                 .map(change -> change.kept().isEmpty() && dice.chance(0.5)
-                        ? new Switch(change.name(), change.source(), Switch.OUTSIDE, change.guard(), List.of(), change.location())
+                        ? new Switch(
+                                change.name(),
+                                change.source(),
+                                Switch.OUTSIDE,
+                                change.guard(),
+                                List.of(),
+                                change.location())
                         : change)
                 .toList();
         Model part = new Model(model.configurations(), switches, model.rules(), model.initial());
-        Task wide = new Task(part, IntStream.range(0, model.configurations().size())
-                .filter(index -> index == model.initial() || dice.chance(0.4))
-                .boxed()
-                .toList());
+        Task wide = new Task(
+                part,
+                IntStream.range(0, model.configurations().size())
+                        .filter(index -> index == model.initial() || dice.chance(0.4))
+                        .boxed()
+                        .toList());
         return PlainExplorer.tryExplore(wide, STATE_LIMIT).isPresent() ? wide : Task.of(part);
     }
 
@@ -91,11 +101,15 @@ public final class RandomModels {
         }
         connections.forEach(connection -> members.add("connect " + connection));
         if (dice.chance(0.25)) {
-            members.addAll(List.of("instance stock : Stock(" + dice.of("2", "3", "5", "40", "260") + ")",
-                    "connect i0.o -> stock.add", "connect i1.o -> stock.use", "connect stock.full -> stock.stop"));
+            members.addAll(List.of(
+                    "instance stock : Stock(" + dice.of("2", "3", "5", "40", "260") + ")",
+                    "connect i0.o -> stock.add",
+                    "connect i1.o -> stock.use",
+                    "connect stock.full -> stock.stop"));
         }
         if (dice.chance(0.2)) {
-            members.addAll(List.of("instance surge : Surge", "connect i1.o -> surge.tick", "invariant calm : surge.heap < 256"));
+            members.addAll(List.of(
+                    "instance surge : Surge", "connect i1.o -> surge.tick", "invariant calm : surge.heap < 256"));
         }
         members.add("invariant safe : " + formula(leaves, 2));
         return members;
@@ -105,7 +119,8 @@ public final class RandomModels {
     private void addModes() {
         sections.add(new Section("initial " + dice.of("A", "A", "A", "B")));
         sections.add(new Section("configuration B extends A", List.of("instance i1 : " + basicModule())));
-        sections.add(new Section("configuration C extends " + dice.of("A", "B"), List.of("remove i" + (leaves.size() - 1))));
+        sections.add(
+                new Section("configuration C extends " + dice.of("A", "B"), List.of("remove i" + (leaves.size() - 1))));
         List<String> members = new ArrayList<>(List.of("invariant safe : " + formula(leaves, 1)));
         dice.shuffled(connections).stream().limit(2).forEach(connection -> members.add("disconnect " + connection));
         sections.add(new Section("configuration D extends A", members));
@@ -132,7 +147,9 @@ public final class RandomModels {
         Supplier<String> place = () -> dice.of(instances) + dice.of(".p0", ".p1");
         return switch (dice.between(0, depth == 0 ? 2 : 5)) {
             case 0, 1 -> place.get();
-            case 2 -> place.get() + " + " + place.get() + dice.of(" < ", " <= ", " == ", " != ", " >= ", " > ") + dice.of("1", "2", place.get());
+            case 2 ->
+                place.get() + " + " + place.get() + dice.of(" < ", " <= ", " == ", " != ", " >= ", " > ")
+                        + dice.of("1", "2", place.get());
             case 3 -> "not (" + formula(instances, depth - 1) + ")";
             default -> formula(instances, depth - 1) + dice.of(" and ", " or ") + formula(instances, depth - 1);
         };

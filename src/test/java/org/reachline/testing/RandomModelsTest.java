@@ -1,6 +1,7 @@
 package org.reachline.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,12 +11,15 @@ import org.reachline.model.Model;
 import org.reachline.task.Goal;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
+
 class RandomModelsTest {
     @Test
     void restylingKeepsEveryAnswer() {
         for (long seed = 0; seed < 60; seed++) {
             Draft draft = RandomModels.draft(seed);
-            assertThat(answers(draft.restyled(seed).model())).as("seed %s", seed).containsExactlyInAnyOrderElementsOf(answers(draft.model()));
+            assertThat(answers(draft.restyled(seed).model()))
+                    .as("seed %s", seed)
+                    .containsExactlyInAnyOrderElementsOf(answers(draft.model()));
         }
     }
 
@@ -36,7 +40,9 @@ class RandomModelsTest {
         for (long seed = 0; seed < 60; seed++) {
             Task task = RandomModels.task(seed);
             for (Witness witness : PlainExplorer.explore(task).witnesses()) {
-                assertThat(PlainExplorer.confirms(task.model(), witness)).as("seed %s", seed).isTrue();
+                assertThat(PlainExplorer.confirms(task.model(), witness))
+                        .as("seed %s", seed)
+                        .isTrue();
                 kinds.add(witness.goal().kind());
             }
         }
@@ -45,7 +51,8 @@ class RandomModelsTest {
 
     private static List<String> answers(Model model) {
         return PlainExplorer.explore(model).shares().stream()
-                .map(share -> share.states() + " " + share.edges() + " " + share.neverFired().size() + " " + share.switchOnly())
+                .map(share -> share.states() + " " + share.edges() + " "
+                        + share.neverFired().size() + " " + share.switchOnly())
                 .toList();
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.language.diagnostic;
 
 import org.reachline.model.Location;
+
 /** A running total that is held to a limit. Not thread-safe. */
 public final class Budget {
     private final Limit limit;

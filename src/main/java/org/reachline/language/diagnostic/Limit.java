@@ -1,7 +1,7 @@
 package org.reachline.language.diagnostic;
 
-import org.reachline.model.Location;
 import java.util.Locale;
+import org.reachline.model.Location;
 
 /** The largest input that is read. Together these bound the time, memory and stack that any file can cost. */
 public enum Limit {

@@ -1,6 +1,7 @@
 package org.reachline.language.diagnostic;
 
 import org.reachline.model.Location;
+
 /** A model cannot be read. The message is for the user: {@code file:line:column: cause}. */
 public final class ModelException extends RuntimeException {
     private final Location location;

@@ -2,6 +2,7 @@ package org.reachline.language.syntax;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A declaration at the top level of a file. */
 public sealed interface Declaration {
     /** Reads another file, given relative to this one. */

@@ -3,6 +3,7 @@ package org.reachline.language.syntax;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.model.Formula;
+
 /** A formula as written. */
 public sealed interface Expression {
     /** Returns every number and path in the formula. */

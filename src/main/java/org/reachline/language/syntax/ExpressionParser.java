@@ -1,10 +1,12 @@
 package org.reachline.language.syntax;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.model.Formula;
+
 /** Parses a formula. */
 record ExpressionParser(Tokens tokens) {
     private static final Map<String, Formula.Relation> RELATIONS = Map.of(
@@ -41,7 +43,8 @@ record ExpressionParser(Tokens tokens) {
         }
         List<Operand> left = sum();
         if (RELATIONS.keySet().stream().anyMatch(tokens::at)) {
-            return new Expression.Comparison(left, requireNonNull(RELATIONS.get(tokens.take().text())), sum());
+            return new Expression.Comparison(
+                    left, requireNonNull(RELATIONS.get(tokens.take().text())), sum());
         }
         if (left.size() == 1 && left.getFirst() instanceof Reference place && !tokens.at("=")) {
             return new Expression.Marked(place);
@@ -51,6 +54,9 @@ record ExpressionParser(Tokens tokens) {
 
     private List<Operand> sum() {
         return tokens.separated(
-                "+", () -> tokens.at(Token.Kind.NAME) ? new Reference(tokens.separated(".", tokens::name)) : tokens.number());
+                "+",
+                () -> tokens.at(Token.Kind.NAME)
+                        ? new Reference(tokens.separated(".", tokens::name))
+                        : tokens.number());
     }
 }

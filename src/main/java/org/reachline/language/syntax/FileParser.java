@@ -3,6 +3,7 @@ package org.reachline.language.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.model.Location;
+
 /** Parses one file. Throws {@link ModelException} at the first fault. */
 public final class FileParser {
     private final Tokens tokens;
@@ -26,8 +27,11 @@ public final class FileParser {
         return switch (keyword) {
             case "import" -> new Declaration.Import(tokens.string());
             case "module" -> module();
-            case "configuration" -> new Declaration.Configuration(
-                    tokens.name(), tokens.accept("extends") ? tokens.name() : null, new MemberParser(tokens).configurationBody());
+            case "configuration" ->
+                new Declaration.Configuration(
+                        tokens.name(),
+                        tokens.accept("extends") ? tokens.name() : null,
+                        new MemberParser(tokens).configurationBody());
             case "switch" -> change();
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
         };
@@ -46,7 +50,8 @@ public final class FileParser {
         Name source = tokens.name();
         tokens.expect("->");
         Name target = tokens.name();
-        Expression guard = tokens.accept("when") ? new ExpressionParser(tokens).formula() : new Expression.And(List.of());
+        Expression guard =
+                tokens.accept("when") ? new ExpressionParser(tokens).formula() : new Expression.And(List.of());
         boolean keeps = tokens.accept("keep");
         boolean keepsAll = keeps && tokens.accept("all");
         List<Name> kept = keeps && !keepsAll ? tokens.separated(",", tokens::name) : List.of();

@@ -1,21 +1,22 @@
 package org.reachline.language.syntax;
 
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Set;
-import org.reachline.language.diagnostic.Limit;
-import org.reachline.language.diagnostic.ModelException;
-import org.reachline.model.Location;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.model.Location;
 
 /** Splits a UTF-8 file into tokens. Lines end in LF, CRLF or CR, and columns count characters. Not thread-safe. */
 final class Lexer {
     private static final Set<String> KEYWORDS = Set.of(
             ("import module configuration extends initial switch when keep all input output event condition or and not "
-                    + "place transition on inf instance connect remove disconnect invariant firing timing").split(" "));
+                            + "place transition on inf instance connect remove disconnect invariant firing timing")
+                    .split(" "));
     private static final List<String> SIGNS =
             List.of("->", "<=", ">=", "==", "!=", ",", ":", ".", "=", "+", "*", "(", ")", "[", "]", "{", "}", "<", ">");
     private static final int BYTE_ORDER_MARK = 0xFEFF;
@@ -31,7 +32,10 @@ final class Lexer {
 
     Lexer(String file, byte[] bytes) {
         CharBuffer decoded = CharBuffer.allocate(bytes.length);
-        boolean malformed = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes), decoded, true).isError();
+        boolean malformed = StandardCharsets.UTF_8
+                .newDecoder()
+                .decode(ByteBuffer.wrap(bytes), decoded, true)
+                .isError();
         this.file = file;
         this.text = decoded.flip().toString();
         if (malformed) {

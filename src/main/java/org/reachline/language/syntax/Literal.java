@@ -1,5 +1,6 @@
 package org.reachline.language.syntax;
 
 import org.reachline.model.Location;
+
 /** A number as written. */
 public record Literal(int value, Location location) implements Operand {}

@@ -2,6 +2,7 @@ package org.reachline.language.syntax;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A declaration inside a module or configuration. */
 public sealed interface Member {
     /** A member that declares a name. */
@@ -63,7 +64,11 @@ public sealed interface Member {
     record Disconnection(Connection connection) implements Member {}
 
     /** An arc; {@code latest} is null for {@code inf}. */
-    record Arc(Name place, Operand weight, Operand earliest, @Nullable Operand latest) {}
+    record Arc(
+            Name place,
+            Operand weight,
+            Operand earliest,
+            @Nullable Operand latest) {}
 
     /** {@code subject >= threshold}, or its opposite. The threshold is null where none is written. */
     record Test(Reference subject, @Nullable Operand threshold, boolean positive) {}

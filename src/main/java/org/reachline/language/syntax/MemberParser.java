@@ -2,6 +2,7 @@ package org.reachline.language.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** Parses what stands between the braces of a module or configuration. */
 record MemberParser(Tokens tokens) {
     List<Member> moduleBody() {
@@ -27,7 +28,8 @@ record MemberParser(Tokens tokens) {
             case "output" -> List.of(output());
             case "place" -> tokens.separated(",", this::place);
             case "transition" -> List.of(new TransitionParser(tokens).transition());
-            case "instance" -> List.of(new Member.Instance(nameBefore(":"), tokens.name(), tokens.parenthesized(tokens::number)));
+            case "instance" ->
+                List.of(new Member.Instance(nameBefore(":"), tokens.name(), tokens.parenthesized(tokens::number)));
             case "connect" -> connections();
             case "remove" -> tokens.separated(",", () -> new Member.Removal(tokens.name()));
             case "disconnect" -> List.of(new Member.Disconnection(new Member.Connection(source(), tokens.reference())));

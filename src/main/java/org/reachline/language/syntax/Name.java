@@ -4,6 +4,7 @@ import java.util.Collection;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.model.Location;
+
 /** A name, and where it is written. */
 public record Name(String text, Location location) {
     public ModelException error(String cause) {

@@ -3,6 +3,7 @@ package org.reachline.language.syntax;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.reachline.model.Location;
+
 /** One name, or several joined by dots. */
 public record Reference(List<Name> parts) implements Operand {
     public Name first() {

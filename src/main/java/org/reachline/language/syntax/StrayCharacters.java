@@ -1,6 +1,7 @@
 package org.reachline.language.syntax;
 
 import java.util.Objects;
+
 /** Explains a character that starts no token, with the fix where habit or a word processor is the likely cause. */
 final class StrayCharacters {
     private StrayCharacters() {}
@@ -8,7 +9,8 @@ final class StrayCharacters {
     static String explain(int character) {
         String code = "U+%04X %s".formatted(character, Objects.toString(Character.getName(character), "(unassigned)"));
         boolean visible = !Character.isISOControl(character) && !Character.isIdentifierIgnorable(character);
-        return "unexpected character " + (visible ? "'" + Character.toString(character) + "' (" + code + ")" : code) + hint(character);
+        return "unexpected character " + (visible ? "'" + Character.toString(character) + "' (" + code + ")" : code)
+                + hint(character);
     }
 
     private static String hint(int character) {

@@ -1,6 +1,7 @@
 package org.reachline.language.syntax;
 
 import org.reachline.model.Location;
+
 /** One word or sign of a file. The text of a name or string is in NFC. */
 record Token(Kind kind, String text, Location location) {
     enum Kind {

@@ -1,5 +1,6 @@
 package org.reachline.language.syntax;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +9,6 @@ import java.util.stream.Collectors;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.model.Location;
-import com.google.common.primitives.Ints;
 
 /** A cursor over a file's tokens, with the small phrases that all parsers share. Not thread-safe. */
 final class Tokens {
@@ -53,7 +53,8 @@ final class Tokens {
                 return word;
             }
         }
-        String choices = Arrays.stream(words).collect(Collectors.joining("', '", words.length > 1 ? "one of '" : "'", "'"));
+        String choices =
+                Arrays.stream(words).collect(Collectors.joining("', '", words.length > 1 ? "one of '" : "'", "'"));
         String hint = at(Token.Kind.NAME) ? Spelling.suggestion(current.text(), List.of(words)) : "";
         throw new ModelException(location(), "expected " + choices + " but found " + current.describe() + hint);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.language.diagnostic.ModelException;
+
 /** Parses a transition, with its arcs and tests. */
 record TransitionParser(Tokens tokens) {
     Member.Transition transition() {
@@ -14,7 +15,8 @@ record TransitionParser(Tokens tokens) {
         List<Member.Arc> puts = arcs(false);
         List<Member.Test> tests = tokens.accept("when") ? tokens.separated("and", this::test) : List.of();
         if (tokens.at("or")) {
-            throw new ModelException(tokens.location(), "tests are joined only by 'and'; for 'or', write two transitions");
+            throw new ModelException(
+                    tokens.location(), "tests are joined only by 'and'; for 'or', write two transitions");
         }
         if (!tokens.accept("on")) {
             return new Member.Transition(name, takes, puts, tests, List.of(), false);

@@ -10,6 +10,7 @@ import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
+
 /** Checks weights and intervals with every argument that reaches them, also in modules that no configuration uses. */
 final class ArcChecker {
     private static final int UNKNOWN = -1;
@@ -40,7 +41,9 @@ final class ArcChecker {
             transition.puts().forEach(arc -> check(arc, use, user));
         }
         for (Member.Instance instance : block.instances.values()) {
-            check(new Use(modules.get(instance.module()), block.values(instance.arguments(), use.arguments())), instance.name());
+            check(
+                    new Use(modules.get(instance.module()), block.values(instance.arguments(), use.arguments())),
+                    instance.name());
         }
     }
 
@@ -52,7 +55,11 @@ final class ArcChecker {
         int earliest = block.value(arc.earliest(), use.arguments());
         int latest = arc.latest() == null ? UNKNOWN : block.value(arc.latest(), use.arguments());
         if (latest != UNKNOWN && earliest > latest) {
-            throw error(arc.earliest(), "the interval [" + earliest + ", " + latest + "] ends before it starts", block, user);
+            throw error(
+                    arc.earliest(),
+                    "the interval [" + earliest + ", " + latest + "] ends before it starts",
+                    block,
+                    user);
         }
     }
 

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.language.syntax.Literal;
 import org.reachline.language.syntax.Member;
+import org.reachline.language.syntax.Member.Connection;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
-import org.reachline.language.syntax.Member.Connection;
 
 /** The members of one module or configuration, by kind. Construction rejects repeated names. */
 final class Block {
@@ -71,7 +71,8 @@ final class Block {
             elements += transition.tests().size() + transition.triggers().size();
         }
         for (Member.Output output : outputs.values()) {
-            elements += output instanceof Member.EventOutput event ? event.sources().size() : 0;
+            elements +=
+                    output instanceof Member.EventOutput event ? event.sources().size() : 0;
         }
         for (Member.Instance instance : instances.values()) {
             elements += instance.arguments().size();

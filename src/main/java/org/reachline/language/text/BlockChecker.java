@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Reference;
+
 /** Checks the rules that one module or configuration must obey whatever its arguments and surroundings. */
 final class BlockChecker {
     private final Namespace<Block> modules;
@@ -21,8 +22,13 @@ final class BlockChecker {
 
     void check() {
         if (block.instances.size() > 0 && block.places.size() + block.transitions.size() > 0) {
-            throw block.instances.values().getFirst().name().error("module " + block.name
-                    + " has both instances and places or transitions; move the places and transitions to a module of their own");
+            throw block.instances
+                    .values()
+                    .getFirst()
+                    .name()
+                    .error(
+                            "module " + block.name
+                                    + " has both instances and places or transitions; move the places and transitions to a module of their own");
         }
         block.instances.values().forEach(this::instance);
         block.places.values().forEach(place -> resolver.number(place.tokens()));
@@ -35,8 +41,13 @@ final class BlockChecker {
     private void instance(Member.Instance instance) {
         int parameters = modules.get(instance.module()).parameters.size();
         if (instance.arguments().size() != parameters) {
-            throw instance.module().error("module %s takes %s %s, not %s".formatted(
-                    instance.module(), parameters, parameters == 1 ? "argument" : "arguments", instance.arguments().size()));
+            throw instance.module()
+                    .error("module %s takes %s %s, not %s"
+                            .formatted(
+                                    instance.module(),
+                                    parameters,
+                                    parameters == 1 ? "argument" : "arguments",
+                                    instance.arguments().size()));
         }
         instance.arguments().forEach(resolver::number);
     }
@@ -56,7 +67,10 @@ final class BlockChecker {
             resolver.number(arc.earliest());
             resolver.number(arc.latest());
             if (!places.add(arc.place().text())) {
-                throw arc.place().error("place " + arc.place() + " appears twice on one side of the transition; use a weight, as in '2 * " + arc.place().text() + "'");
+                throw arc.place()
+                        .error("place " + arc.place()
+                                + " appears twice on one side of the transition; use a weight, as in '2 * "
+                                + arc.place().text() + "'");
             }
         }
     }
@@ -82,8 +96,9 @@ final class BlockChecker {
             Resolver.requireSignal(target, resolver.input(target).signal(), signal);
             Reference earlier = signal == Member.Signal.CONDITION ? conditionSources.put(target.text(), source) : null;
             if (earlier != null) {
-                throw target.first().error("condition input '%s' may have only one source, and already has '%s' (%s)"
-                        .formatted(target.text(), earlier.text(), earlier.location()));
+                throw target.first()
+                        .error("condition input '%s' may have only one source, and already has '%s' (%s)"
+                                .formatted(target.text(), earlier.text(), earlier.location()));
             }
         }
     }

@@ -2,19 +2,21 @@ package org.reachline.language.text;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.reachline.language.diagnostic.ModelException;
+
 /** Sorts things after those that they depend on, without recursion, so that a chain may have any length. */
 final class DependencyOrder {
     private DependencyOrder() {}
 
     /** Returns all that the roots reach. For a cycle, throws what {@code onCycle} makes of its members. */
-    static <T> Set<T> of(Iterable<T> roots, Function<T, List<T>> dependencies, Function<List<T>, ModelException> onCycle) {
+    static <T> Set<T> of(
+            Iterable<T> roots, Function<T, List<T>> dependencies, Function<List<T>, ModelException> onCycle) {
         Set<T> done = new LinkedHashSet<>();
         SequencedMap<T, Iterator<T>> path = new LinkedHashMap<>();
         for (T root : roots) {
@@ -29,7 +31,9 @@ final class DependencyOrder {
                 }
                 T next = remaining.next();
                 if (path.containsKey(next)) {
-                    throw onCycle.apply(path.keySet().stream().dropWhile(member -> !member.equals(next)).toList());
+                    throw onCycle.apply(path.keySet().stream()
+                            .dropWhile(member -> !member.equals(next))
+                            .toList());
                 }
                 if (!done.contains(next)) {
                     path.put(next, dependencies.apply(next).iterator());

@@ -1,8 +1,9 @@
 package org.reachline.language.text;
 
+import static com.google.common.collect.Lists.transform;
+
 import java.util.ArrayList;
 import java.util.List;
-import static com.google.common.collect.Lists.transform;
 import java.util.stream.IntStream;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Member;
@@ -13,6 +14,7 @@ import org.reachline.model.Instance;
 import org.reachline.model.Invariant;
 import org.reachline.model.Place;
 import org.reachline.model.Transition;
+
 /** Turns the tree of one checked configuration into a flat net. Use once. */
 final class Flattener {
     private final Scope root;
@@ -29,7 +31,8 @@ final class Flattener {
     Configuration flatten() {
         root.forEach(this::add);
         rejectDriverCycles();
-        return new Configuration(root.name.text(), places, transitions, invariants, instances(root), root.name.location());
+        return new Configuration(
+                root.name.text(), places, transitions, invariants, instances(root), root.name.location());
     }
 
     private void add(Scope scope) {
@@ -41,7 +44,10 @@ final class Flattener {
         }
         for (Member.Invariant invariant : scope.block.invariants.values()) {
             Formula formula = new Formulas(scope).flatten(invariant.formula());
-            invariants.add(new Invariant(scope.prefix + invariant.name().text(), formula, invariant.name().location()));
+            invariants.add(new Invariant(
+                    scope.prefix + invariant.name().text(),
+                    formula,
+                    invariant.name().location()));
         }
     }
 
@@ -49,7 +55,9 @@ final class Flattener {
         return new Transition(
                 scope.prefix + declared.name().text(),
                 transform(declared.takes(), arc -> take(scope, arc)),
-                transform(declared.puts(), arc -> new Transition.Put(scope.place(arc.place()), scope.value(arc.weight()))),
+                transform(
+                        declared.puts(),
+                        arc -> new Transition.Put(scope.place(arc.place()), scope.value(arc.weight()))),
                 transform(declared.tests(), test -> signals.test(scope, test)),
                 transform(declared.triggers(), name -> signals.drivers(scope, new Reference(List.of(name)))),
                 declared.needsAllTriggers(),
@@ -58,27 +66,36 @@ final class Flattener {
 
     private static Transition.Take take(Scope scope, Member.Arc arc) {
         long latest = arc.latest() == null ? Transition.Take.INFINITY : scope.value(arc.latest());
-        return new Transition.Take(scope.place(arc.place()), scope.value(arc.weight()), scope.value(arc.earliest()), latest);
+        return new Transition.Take(
+                scope.place(arc.place()), scope.value(arc.weight()), scope.value(arc.earliest()), latest);
     }
 
     private void rejectDriverCycles() {
         DependencyOrder.of(
-                range(0, transitions.size()).stream().filter(index -> !transitions.get(index).spontaneous()).toList(),
-                index -> transitions.get(index).triggers().stream().flatMap(List::stream).toList(),
+                range(0, transitions.size()).stream()
+                        .filter(index -> !transitions.get(index).spontaneous())
+                        .toList(),
+                index -> transitions.get(index).triggers().stream()
+                        .flatMap(List::stream)
+                        .toList(),
                 cycle -> new ModelException(
                         transitions.get(cycle.getFirst()).location(),
                         "in configuration " + root.name + ", events drive each other in a cycle: "
-                                + DependencyOrder.describe(cycle.reversed(), index -> transitions.get(index).name())));
+                                + DependencyOrder.describe(
+                                        cycle.reversed(),
+                                        index -> transitions.get(index).name())));
     }
 
     private static List<Instance> instances(Scope parent) {
-        return transform(parent.children, scope -> new Instance(
-                scope.path(),
-                scope.block.name.text(),
-                range(scope.firstPlace, scope.block.places.size()),
-                range(scope.firstTransition, scope.block.transitions.size()),
-                instances(scope),
-                scope.name.location()));
+        return transform(
+                parent.children,
+                scope -> new Instance(
+                        scope.path(),
+                        scope.block.name.text(),
+                        range(scope.firstPlace, scope.block.places.size()),
+                        range(scope.firstTransition, scope.block.transitions.size()),
+                        instances(scope),
+                        scope.name.location()));
     }
 
     private static List<Integer> range(int first, int count) {

@@ -6,15 +6,19 @@ import org.reachline.language.syntax.Expression;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
 import org.reachline.model.Formula;
+
 /** Resolves the paths and parameters of checked formulas that stand in one scope. */
 record Formulas(Scope scope) {
     Formula flatten(Expression expression) {
         return switch (expression) {
             case Expression.Not not -> new Formula.Not(flatten(not.operand()));
-            case Expression.And and -> new Formula.And(and.parts().stream().map(this::flatten).toList());
-            case Expression.Or or -> new Formula.Or(or.parts().stream().map(this::flatten).toList());
+            case Expression.And and ->
+                new Formula.And(and.parts().stream().map(this::flatten).toList());
+            case Expression.Or or ->
+                new Formula.Or(or.parts().stream().map(this::flatten).toList());
             case Expression.Marked marked ->
-                new Formula.Comparison(sum(List.of(marked.place())), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1));
+                new Formula.Comparison(
+                        sum(List.of(marked.place())), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1));
             case Expression.Comparison comparison ->
                 new Formula.Comparison(sum(comparison.left()), comparison.relation(), sum(comparison.right()));
         };

@@ -1,12 +1,14 @@
 package org.reachline.language.text;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+
 /** Checks that no module contains itself, and refuses oversized configurations before anything is built for them. */
 final class Hierarchy {
     /** Sizes are cut off here, far past every limit, so that sums cannot overflow. */
@@ -22,7 +24,10 @@ final class Hierarchy {
         Set<Block> partsFirst = DependencyOrder.of(
                 modules.values(),
                 this::parts,
-                cycle -> cycle.getFirst().name.error("a module contains itself: " + DependencyOrder.describe(cycle, module -> module.name.text())));
+                cycle -> cycle.getFirst()
+                        .name
+                        .error("a module contains itself: "
+                                + DependencyOrder.describe(cycle, module -> module.name.text())));
         partsFirst.forEach(module -> sizes.put(module, measure(module)));
     }
 
@@ -53,6 +58,8 @@ final class Hierarchy {
     }
 
     private List<Block> parts(Block block) {
-        return block.instances.values().stream().map(instance -> modules.get(instance.module())).toList();
+        return block.instances.values().stream()
+                .map(instance -> modules.get(instance.module()))
+                .toList();
     }
 }

@@ -15,6 +15,7 @@ import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
+
 /** Resolves {@code extends}, so that each configuration's block holds all its members. */
 final class Inheritance {
     private Inheritance() {}
@@ -23,9 +24,19 @@ final class Inheritance {
     static Namespace<Block> resolve(Namespace<Declaration.Configuration> declared, Consumer<Block> check) {
         Set<Integer> basesFirst = DependencyOrder.of(
                 IntStream.range(0, declared.size()).boxed().toList(),
-                index -> Stream.ofNullable(declared.values().get(index).base()).map(declared::indexOf).toList(),
-                cycle -> declared.values().get(cycle.getFirst()).name().error("a configuration extends itself: "
-                        + DependencyOrder.describe(cycle, index -> declared.values().get(index).name().text())));
+                index -> Stream.ofNullable(declared.values().get(index).base())
+                        .map(declared::indexOf)
+                        .toList(),
+                cycle -> declared.values()
+                        .get(cycle.getFirst())
+                        .name()
+                        .error("a configuration extends itself: "
+                                + DependencyOrder.describe(
+                                        cycle,
+                                        index -> declared.values()
+                                                .get(index)
+                                                .name()
+                                                .text())));
         Namespace<Block> resolved = new Namespace<>("configuration");
         for (int index : basesFirst) {
             Declaration.Configuration configuration = declared.values().get(index);
@@ -36,16 +47,25 @@ final class Inheritance {
             resolved.declare(block.name, block);
         }
         Namespace<Block> ordered = new Namespace<>("configuration");
-        declared.values().forEach(configuration -> ordered.declare(configuration.name(), resolved.get(configuration.name())));
+        declared.values()
+                .forEach(configuration -> ordered.declare(configuration.name(), resolved.get(configuration.name())));
         return ordered;
     }
 
     private static Block withoutBase(Block own) {
         if (own.removals.size() > 0) {
-            throw own.removals.values().getFirst().instance().error("'remove' needs a configuration that 'extends' another");
+            throw own.removals
+                    .values()
+                    .getFirst()
+                    .instance()
+                    .error("'remove' needs a configuration that 'extends' another");
         }
         if (!own.disconnections.isEmpty()) {
-            throw own.disconnections.getFirst().source().first().error("'disconnect' needs a configuration that 'extends' another");
+            throw own.disconnections
+                    .getFirst()
+                    .source()
+                    .first()
+                    .error("'disconnect' needs a configuration that 'extends' another");
         }
         return own;
     }
@@ -59,7 +79,10 @@ final class Inheritance {
         Predicate<Operand> removed = operand -> operand instanceof Reference path && own.removals.has(path.first());
         List<Member> members = new ArrayList<>();
         members.addAll(replacing(base.instances, own.instances, instance -> own.removals.has(instance.name())));
-        members.addAll(replacing(base.invariants, own.invariants, invariant -> invariant.formula().operands().anyMatch(removed)));
+        members.addAll(replacing(
+                base.invariants,
+                own.invariants,
+                invariant -> invariant.formula().operands().anyMatch(removed)));
         for (Member.Connection connection : stillConnected(base, own)) {
             if (!removed.test(connection.source()) && !removed.test(connection.target())) {
                 members.add(connection);
@@ -73,16 +96,20 @@ final class Inheritance {
         Map<String, Member.Connection> connections = new LinkedHashMap<>(base.connections);
         for (Member.Connection dropped : own.disconnections) {
             if (!base.connections.containsKey(dropped.text())) {
-                throw new Name(dropped.text(), dropped.source().location()).unknown("inherited connection", base.connections.keySet());
+                throw new Name(dropped.text(), dropped.source().location())
+                        .unknown("inherited connection", base.connections.keySet());
             }
             connections.remove(dropped.text());
         }
         return connections.values();
     }
 
-    private static <T extends Member.Named> Collection<T> replacing(Namespace<T> inherited, Namespace<T> own, Predicate<T> dropped) {
+    private static <T extends Member.Named> Collection<T> replacing(
+            Namespace<T> inherited, Namespace<T> own, Predicate<T> dropped) {
         Map<String, T> members = new LinkedHashMap<>();
-        inherited.values().stream().filter(dropped.negate()).forEach(member -> members.put(member.name().text(), member));
+        inherited.values().stream()
+                .filter(dropped.negate())
+                .forEach(member -> members.put(member.name().text(), member));
         own.values().forEach(member -> members.put(member.name().text(), member));
         return members.values();
     }

@@ -12,6 +12,7 @@ import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
+
 /** Gathers the declarations of all files, then checks and flattens them. Use once. */
 public final class ModelBuilder {
     private final Namespace<Block> modules = new Namespace<>("module");
@@ -22,7 +23,8 @@ public final class ModelBuilder {
 
     public void add(Declaration declaration) {
         switch (declaration) {
-            case Declaration.ModuleType module -> modules.declare(module.name(), new Block(module.name(), module.members()));
+            case Declaration.ModuleType module ->
+                modules.declare(module.name(), new Block(module.name(), module.members()));
             case Declaration.Configuration configuration -> configurations.declare(configuration.name(), configuration);
             case Declaration.Switch change -> switches.declare(change.name(), change);
             case Declaration.Setting setting -> settings.declare(setting);
@@ -46,7 +48,9 @@ public final class ModelBuilder {
             roots.declare(block.name, root);
             nets.add(new Flattener(root, signals).flatten());
         }
-        List<Switch> changes = switches.values().stream().map(new Switches(modules, roots, budget)::flatten).toList();
+        List<Switch> changes = switches.values().stream()
+                .map(new Switches(modules, roots, budget)::flatten)
+                .toList();
         return new Model(nets, changes, rules, settings.initial(blocks));
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.reachline.language.syntax.Name;
+
 /** Things with distinct names, numbered in the order of their declaration. Not thread-safe. */
 final class Namespace<T> {
     private final Map<String, Integer> indexes = new LinkedHashMap<>();

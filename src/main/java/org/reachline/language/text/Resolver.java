@@ -1,6 +1,7 @@
 package org.reachline.language.text;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -8,11 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.language.syntax.Expression;
 import org.reachline.language.syntax.Member;
+import org.reachline.language.syntax.Member.Signal;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
-import java.util.Locale;
-import org.reachline.language.syntax.Member.Signal;
 
 /** Checks that a name, where one block uses it, means something of the right kind. */
 record Resolver(Namespace<Block> modules, Block block) {
@@ -20,7 +20,12 @@ record Resolver(Namespace<Block> modules, Block block) {
     Member.Named local(Name name, String kinds, Predicate<Member.Named> wanted) {
         Optional<Member.Named> found = block.locals.find(name.text());
         if (found.isEmpty()) {
-            throw name.unknown(kinds, block.locals.values().stream().filter(wanted).map(member -> member.name().text()).toList());
+            throw name.unknown(
+                    kinds,
+                    block.locals.values().stream()
+                            .filter(wanted)
+                            .map(member -> member.name().text())
+                            .toList());
         }
         if (!wanted.test(found.get())) {
             throw name.error(name + " is " + describe(found.get()) + ", but only this fits here: " + kinds);
@@ -40,7 +45,10 @@ record Resolver(Namespace<Block> modules, Block block) {
 
     void event(Reference source) {
         if (source.isLocal()) {
-            local(source.first(), "transition or event input", member -> member instanceof Member.Transition || isInput(member, Signal.EVENT));
+            local(
+                    source.first(),
+                    "transition or event input",
+                    member -> member instanceof Member.Transition || isInput(member, Signal.EVENT));
         } else {
             requireSignal(source, output(source).signal(), Signal.EVENT);
         }
@@ -53,7 +61,10 @@ record Resolver(Namespace<Block> modules, Block block) {
             throw subject.first().error("only places can be compared, and '" + subject.text() + "' is a signal");
         }
         if (subject.isLocal()) {
-            local(subject.first(), "place or condition input", member -> member instanceof Member.Place || isInput(member, Signal.CONDITION));
+            local(
+                    subject.first(),
+                    "place or condition input",
+                    member -> member instanceof Member.Place || isInput(member, Signal.CONDITION));
         } else {
             requireSignal(subject, output(subject).signal(), Signal.CONDITION);
         }
@@ -79,7 +90,10 @@ record Resolver(Namespace<Block> modules, Block block) {
 
     private void summand(Operand operand) {
         if (operand instanceof Reference path && path.isLocal()) {
-            local(path.first(), "place or parameter", member -> member instanceof Member.Place || member instanceof Member.Parameter);
+            local(
+                    path.first(),
+                    "place or parameter",
+                    member -> member instanceof Member.Place || member instanceof Member.Parameter);
         } else if (operand instanceof Reference path) {
             path(path.parts());
         }
@@ -92,7 +106,8 @@ record Resolver(Namespace<Block> modules, Block block) {
             inside(parts.getFirst(), parts.getLast(), "place", module -> module.places);
         } else {
             inside(parts.getFirst(), parts.get(1), "instance", module -> module.instances);
-            new Resolver(modules, modules.get(instance(parts.getFirst()).module())).path(parts.subList(1, parts.size()));
+            new Resolver(modules, modules.get(instance(parts.getFirst()).module()))
+                    .path(parts.subList(1, parts.size()));
         }
     }
 
@@ -104,13 +119,23 @@ record Resolver(Namespace<Block> modules, Block block) {
     private <T> T inside(Name instanceName, Name name, String kind, Function<Block, Namespace<T>> members) {
         Member.Instance instance = instance(instanceName);
         Namespace<T> candidates = members.apply(modules.get(instance.module()));
-        return candidates.find(name.text()).orElseThrow(() -> name.error("instance %s of module %s (%s) has no %s %s%s".formatted(
-                instanceName, instance.module(), instance.name().location(), kind, name, Spelling.suggestion(name.text(), candidates.names()))));
+        return candidates
+                .find(name.text())
+                .orElseThrow(() -> name.error("instance %s of module %s (%s) has no %s %s%s"
+                        .formatted(
+                                instanceName,
+                                instance.module(),
+                                instance.name().location(),
+                                kind,
+                                name,
+                                Spelling.suggestion(name.text(), candidates.names()))));
     }
 
     static void requireSignal(Reference port, Signal actual, Signal wanted) {
         if (actual != wanted) {
-            throw port.first().error("'%s' is %s, but %s is needed here".formatted(port.text(), describe(actual), describe(wanted)));
+            throw port.first()
+                    .error("'%s' is %s, but %s is needed here"
+                            .formatted(port.text(), describe(actual), describe(wanted)));
         }
     }
 

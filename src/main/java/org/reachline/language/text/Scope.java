@@ -8,12 +8,14 @@ import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
+
 /** One instance in a configuration's tree, or the configuration itself at the root, with its range of flat indexes. */
 final class Scope {
     final Block block;
     final Name name;
     /** What goes before a member's name to make its full path. */
     final String prefix;
+
     final List<Integer> arguments;
     final List<Scope> children = new ArrayList<>();
     final int firstPlace;
@@ -28,10 +30,19 @@ final class Scope {
         this(modules, configuration, configuration.name, "", List.of(), 0, 0, budget);
     }
 
-    private Scope(Namespace<Block> modules, Block block, Name name, String prefix, List<Integer> arguments,
-            int firstPlace, int firstTransition, Budget budget) {
+    private Scope(
+            Namespace<Block> modules,
+            Block block,
+            Name name,
+            String prefix,
+            List<Integer> arguments,
+            int firstPlace,
+            int firstTransition,
+            Budget budget) {
         int charactersPerElement = 100;
-        budget.spend((1L + block.locals.size() + block.invariants.size()) * (prefix.length() / charactersPerElement), name.location());
+        budget.spend(
+                (1L + block.locals.size() + block.invariants.size()) * (prefix.length() / charactersPerElement),
+                name.location());
         this.block = block;
         this.name = name;
         this.prefix = prefix;
@@ -41,8 +52,15 @@ final class Scope {
         int nextPlace = firstPlace + block.places.size();
         int nextTransition = firstTransition + block.transitions.size();
         for (Member.Instance instance : block.instances.values()) {
-            Scope child = new Scope(modules, modules.get(instance.module()), instance.name(), prefix + instance.name().text() + ".",
-                    block.values(instance.arguments(), arguments), nextPlace, nextTransition, budget);
+            Scope child = new Scope(
+                    modules,
+                    modules.get(instance.module()),
+                    instance.name(),
+                    prefix + instance.name().text() + ".",
+                    block.values(instance.arguments(), arguments),
+                    nextPlace,
+                    nextTransition,
+                    budget);
             children.add(child);
             nextPlace = child.endPlace;
             nextTransition = child.endTransition;

@@ -1,13 +1,13 @@
 package org.reachline.language.text;
 
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Rules;
-import java.util.Locale;
 
 /** The {@code initial}, {@code firing} and {@code timing} lines of all files. */
 final class Settings {
@@ -25,8 +25,12 @@ final class Settings {
     int initial(Namespace<Block> configurations) {
         Optional<Name> named = values.find("initial");
         if (named.isEmpty() && configurations.size() > 1) {
-            throw configurations.values().get(1).name.error("there are several configurations, so name the first one, as in 'initial "
-                    + configurations.values().getFirst().name.text() + "'");
+            throw configurations
+                    .values()
+                    .get(1)
+                    .name
+                    .error("there are several configurations, so name the first one, as in 'initial "
+                            + configurations.values().getFirst().name.text() + "'");
         }
         return named.map(configurations::indexOf).orElse(0);
     }
@@ -38,8 +42,12 @@ final class Settings {
         }
         Optional<Name> written = values.find(keyword);
         return written.map(name -> Optional.ofNullable(choices.get(name.text()))
-                        .orElseThrow(() -> name.error("'%s' is followed by '%s', not %s%s".formatted(
-                                keyword, String.join("' or '", choices.keySet()), name, Spelling.suggestion(name.text(), choices.keySet())))))
+                        .orElseThrow(() -> name.error("'%s' is followed by '%s', not %s%s"
+                                .formatted(
+                                        keyword,
+                                        String.join("' or '", choices.keySet()),
+                                        name,
+                                        Spelling.suggestion(name.text(), choices.keySet())))))
                 .orElse(standard);
     }
 }

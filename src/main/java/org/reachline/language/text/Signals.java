@@ -1,6 +1,7 @@
 package org.reachline.language.text;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Reference;
 import org.reachline.model.Transition;
+
 /** Follows the outputs and connections of one configuration back to the transitions and places behind them. */
 final class Signals {
     private static final Transition.Test FALSE = new Transition.Test(Transition.Test.NO_PLACE, 1, true);
@@ -36,14 +38,14 @@ final class Signals {
     Signals(Scope root, Budget budget) {
         this.budget = budget;
         root.forEach(this::define);
-        DependencyOrder.of(definitions.keySet(), this::portsBehind, this::cycleError).forEach(this::resolve);
+        DependencyOrder.of(definitions.keySet(), this::portsBehind, this::cycleError)
+                .forEach(this::resolve);
     }
 
     /** Returns the transitions behind an event, ascending. */
     List<Integer> drivers(Scope scope, Reference event) {
-        List<Integer> found = port(scope, event)
-                .map(drivers::get)
-                .orElseGet(() -> List.of(scope.transition(event.first())));
+        List<Integer> found =
+                port(scope, event).map(drivers::get).orElseGet(() -> List.of(scope.transition(event.first())));
         budget.spend(found.size(), event.location());
         return found;
     }
@@ -52,15 +54,24 @@ final class Signals {
         Transition.Test positive = port(scope, test.subject())
                 .map(conditions::get)
                 .orElseGet(() -> new Transition.Test(
-                        scope.place(test.subject()), test.threshold() == null ? 1 : scope.value(test.threshold()), true));
-        return test.positive() ? positive : new Transition.Test(positive.place(), positive.threshold(), !positive.atLeast());
+                        scope.place(test.subject()),
+                        test.threshold() == null ? 1 : scope.value(test.threshold()),
+                        true));
+        return test.positive()
+                ? positive
+                : new Transition.Test(positive.place(), positive.threshold(), !positive.atLeast());
     }
 
     List<OpenInput> openInputs(int configuration) {
         List<OpenInput> open = new ArrayList<>();
         definitions.forEach((port, definition) -> {
-            if (definition.port() instanceof Member.Input input && definition.sources().isEmpty()) {
-                open.add(new OpenInput(configuration, port.path(), input.signal() == Member.Signal.EVENT, port.scope().name.location()));
+            if (definition.port() instanceof Member.Input input
+                    && definition.sources().isEmpty()) {
+                open.add(new OpenInput(
+                        configuration,
+                        port.path(),
+                        input.signal() == Member.Signal.EVENT,
+                        port.scope().name.location()));
             }
         });
         return open;
@@ -70,18 +81,22 @@ final class Signals {
         for (Member.Output output : scope.block.outputs.values()) {
             List<Reference> sources = switch (output) {
                 case Member.EventOutput event -> event.sources();
-                case Member.ConditionOutput condition -> List.of(condition.test().subject());
+                case Member.ConditionOutput condition ->
+                    List.of(condition.test().subject());
             };
             definitions.put(new Port(scope, output.name().text(), false), new Definition(scope, output, sources));
         }
         for (Scope child : scope.children) {
             for (Member.Input input : child.block.inputs.values()) {
-                definitions.put(new Port(child, input.name().text(), true), new Definition(scope, input, new ArrayList<>()));
+                definitions.put(
+                        new Port(child, input.name().text(), true), new Definition(scope, input, new ArrayList<>()));
             }
         }
         for (Member.Connection connection : scope.block.connections.values()) {
             Reference target = connection.target();
-            definition(new Port(scope.child(target.first()), target.last().text(), true)).sources().add(connection.source());
+            definition(new Port(scope.child(target.first()), target.last().text(), true))
+                    .sources()
+                    .add(connection.source());
         }
     }
 
@@ -91,8 +106,10 @@ final class Signals {
         List<Reference> sources = definition.sources();
         switch (definition.port()) {
             case Member.ConditionOutput output -> conditions.put(port, test(scope, output.test()));
-            case Member.Input input when input.signal() == Member.Signal.CONDITION ->
-                conditions.put(port, sources.isEmpty() ? FALSE : test(scope, new Member.Test(sources.getFirst(), null, true)));
+            case Member.Input input
+            when input.signal() == Member.Signal.CONDITION ->
+                conditions.put(
+                        port, sources.isEmpty() ? FALSE : test(scope, new Member.Test(sources.getFirst(), null, true)));
             default -> {
                 Set<Integer> union = new TreeSet<>();
                 sources.forEach(source -> union.addAll(drivers(scope, source)));
@@ -113,7 +130,9 @@ final class Signals {
         if (!name.isLocal()) {
             return Optional.of(new Port(scope.child(name.first()), name.last().text(), false));
         }
-        return scope.block.inputs.has(name.first()) ? Optional.of(new Port(scope, name.first().text(), true)) : Optional.empty();
+        return scope.block.inputs.has(name.first())
+                ? Optional.of(new Port(scope, name.first().text(), true))
+                : Optional.empty();
     }
 
     private Definition definition(Port port) {
@@ -127,6 +146,8 @@ final class Signals {
                 .filter(name -> port(first.scope(), name).filter(behind::equals).isPresent())
                 .findFirst()
                 .orElseThrow();
-        return source.first().error("a signal is defined through itself, in a cycle: " + DependencyOrder.describe(cycle.reversed(), Port::path));
+        return source.first()
+                .error("a signal is defined through itself, in a cycle: "
+                        + DependencyOrder.describe(cycle.reversed(), Port::path));
     }
 }

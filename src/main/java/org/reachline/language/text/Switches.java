@@ -7,6 +7,7 @@ import org.reachline.language.diagnostic.Spelling;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Switch;
+
 /** Checks and flattens switches, given the tree of every configuration. */
 record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Budget budget) {
     Switch flatten(Declaration.Switch declared) {
@@ -43,7 +44,8 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Budge
         for (Name name : declared.kept()) {
             kept.declare(name, name);
             if (!alike(instanceToKeep(source, name), instanceToKeep(target, name))) {
-                throw name.error("cannot keep %s: its module or arguments differ between %s and %s".formatted(name, source.name, target.name));
+                throw name.error("cannot keep %s: its module or arguments differ between %s and %s"
+                        .formatted(name, source.name, target.name));
             }
         }
         return kept.values();
@@ -51,8 +53,11 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Budge
 
     private static Scope instanceToKeep(Scope configuration, Name name) {
         if (!configuration.block.instances.has(name)) {
-            throw name.error("cannot keep %s: configuration %s has no such instance%s".formatted(
-                    name, configuration.name, Spelling.suggestion(name.text(), configuration.block.instances.names())));
+            throw name.error("cannot keep %s: configuration %s has no such instance%s"
+                    .formatted(
+                            name,
+                            configuration.name,
+                            Spelling.suggestion(name.text(), configuration.block.instances.names())));
         }
         return configuration.child(name);
     }

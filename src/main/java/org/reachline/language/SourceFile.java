@@ -35,7 +35,8 @@ record SourceFile(String name, byte[] stored) {
     /** Opens the content, unpacked if it is gzipped. The caller must limit how much it reads. */
     InputStream open() throws IOException {
         InputStream bytes = new ByteArrayInputStream(stored);
-        boolean gzipped = stored.length >= 2 && Shorts.fromBytes(stored[1], stored[0]) == (short) GZIPInputStream.GZIP_MAGIC;
+        boolean gzipped =
+                stored.length >= 2 && Shorts.fromBytes(stored[1], stored[0]) == (short) GZIPInputStream.GZIP_MAGIC;
         return gzipped ? new GZIPInputStream(bytes, PROBE_BYTES) : bytes;
     }
 

@@ -40,7 +40,8 @@ public final class DurableFiles {
         }
     }
 
-    private static void sync(Path path) throws IOException {
+    /** Syncs a file, or the names in a folder. */
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }

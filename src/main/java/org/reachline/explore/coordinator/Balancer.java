@@ -1,0 +1,164 @@
+package org.reachline.explore.coordinator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.reachline.explore.group.Group;
+import org.reachline.explore.group.Ownership;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.message.Counts;
+import org.reachline.explore.message.Layout;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.table.Shape;
+/**
+ * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
+ * state's lowest bits as share it out evenly, and in proportion to the workers' speed. A new layout costs sending every
+ * state again, so it is chosen only once the old one has wasted as much. Used by the coordinator's thread.
+ */
+final class Balancer {
+    private static final int EQUAL_WEIGHT = 1000;
+    private static final int SAMPLE_STATES = 1 << 14;
+    private static final int NETWORK_WIDTH_FACTOR = 8;
+    private static final int CLASSES_PER_OWNER = Integer.getInteger("classes", 400);
+    private static final long RESTORE_NANOS_PER_STATE = 80;
+    private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long EARLY_STATES_PER_OWNER = 1 << 19;
+    private static final int WORTHWHILE_BITS = 3;
+    private static final double MAX_SKEW = 1.15;
+    private static final double MAX_SLOWNESS = 1.4;
+
+    private final Group group;
+    private final Shape shape;
+    private final long wideStates;
+    private final long soloStates;
+    private Layout layout;
+    private int leastOwnerBits = 1;
+    private long narrowSinceNanos;
+    private long surveyedStates;
+    private long patienceNanos = MIN_WASTE_NANOS;
+
+    /** The first layout has this epoch. */
+    Balancer(Session session, Shape shape, boolean spread, int epoch) {
+        this.shape = shape;
+        group = session.group();
+        int wide = session.environment().limits().wideStates();
+        wideStates = (long) wide * (group.nodes() > 1 ? NETWORK_WIDTH_FACTOR : 1) + (long) wide / 16 * group.workers();
+        soloStates = session.environment().memory().limitBytes() / 8 / shape.bytes();
+        layout = new Layout(epoch, shape.stateBits(), equalWeights(spread ? group.workers() : 1));
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    /** Returns how many states each of this many workers should add to a survey. */
+    int sampleStates(int workers) {
+        return Math.ceilDiv(SAMPLE_STATES, workers);
+    }
+
+    /** Starts the clocks of a layout that has just been restored. */
+    void exploringFrom(long nowNanos) {
+        narrowSinceNanos = nowNanos;
+    }
+
+    /** Whether these counts suggest that another layout would be faster. */
+    boolean wantsSurvey(Counts counts, long nowNanos) {
+        if (counts.frontier() + counts.sent() - counts.received() > wideStates / 8) {
+            narrowSinceNanos = nowNanos;
+        }
+        if (layout.owners() == 1) {
+            return group.workers() > 1 && (counts.visited() > soloStates || (counts.frontier() >= wideStates && counts.visited() >= 4 * wideStates && counts.visited() >= 2 * surveyedStates));
+        }
+        return staysNarrow(counts, nowNanos) || counts.visited() >= Math.max(4 * wideStates, 2 * surveyedStates);
+    }
+
+    private boolean staysNarrow(Counts counts, long nowNanos) {
+        return counts.visited() < soloStates / 2 && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
+    }
+
+    /** Takes on a better layout if a survey shows one, and returns whether it did. */
+    boolean reconsider(Counts counts, List<Note.Load> loads, long nowNanos) {
+        surveyedStates = counts.visited();
+        if (layout.owners() == 1) {
+            return change(ownerBits(loads), equalWeights(group.workers()));
+        }
+        if (staysNarrow(counts, nowNanos)) {
+            patienceNanos *= 2;
+            return change(shape.stateBits(), equalWeights(1));
+        }
+        if (layout.ownerBits() < shape.stateBits() && skew(counts, loads) > MAX_SKEW && counts.visited() > EARLY_STATES_PER_OWNER / 4 * layout.owners()) {
+            leastOwnerBits = (layout.ownerBits() + shape.stateBits() + 1) / 2;
+            return change(ownerBits(loads), layout.weights());
+        }
+        long meanNanos = counts.busyNanos() / layout.owners();
+        long restoreNanos = counts.visited() / layout.owners() * RESTORE_NANOS_PER_STATE;
+        if (counts.busiestNanos() > MAX_SLOWNESS * meanNanos && counts.busiestNanos() - meanNanos > 10 * patienceNanos + restoreNanos) {
+            patienceNanos *= 2;
+            return change(layout.ownerBits(), weightsBySpeed(loads, meanNanos));
+        }
+        if (counts.visited() > EARLY_STATES_PER_OWNER * layout.owners() || group.nodes() == 1) {
+            return false;
+        }
+        int bits = ownerBits(loads);
+        return bits <= layout.ownerBits() - Math.max(WORTHWHILE_BITS, layout.ownerBits() / 8) && change(bits, layout.weights());
+    }
+
+    private boolean change(int ownerBits, int[] weights) {
+        layout = new Layout(layout.epoch() + 1, ownerBits, weights);
+        return true;
+    }
+
+    private static int[] equalWeights(int owners) {
+        return IntStream.range(0, owners).map(_ -> EQUAL_WEIGHT).toArray();
+    }
+
+    /** Returns the states of the fullest owner, against what its weight gives it. */
+    private double skew(Counts counts, List<Note.Load> loads) {
+        double statesPerWeight = (double) counts.visited() / IntStream.of(layout.weights()).sum();
+        return loads.stream().mapToDouble(load -> load.visited() / statesPerWeight / layout.weights()[load.worker()]).max().orElse(1);
+    }
+
+    private int[] weightsBySpeed(List<Note.Load> loads, long meanNanos) {
+        int[] weights = layout.weights().clone();
+        for (Note.Load load : loads) {
+            long weight = weights[load.worker()] * meanNanos / Math.max(1, load.busyNanos());
+            weights[load.worker()] = Math.clamp(weight, EQUAL_WEIGHT / 8, EQUAL_WEIGHT * 5 / 4);
+        }
+        return weights;
+    }
+
+    /** Returns the fewest bits on which two sampled states agree so rarely that the owners' shares will be even. */
+    private int ownerBits(List<Note.Load> loads) {
+        long[] sample = loads.stream().flatMapToLong(load -> LongStream.of(load.sample())).toArray();
+        int low = leastOwnerBits;
+        int high = shape.stateBits();
+        while (low < high) {
+            int middle = (low + high) / 2;
+            if (agreement(sample, middle) * CLASSES_PER_OWNER * group.workers() <= 1) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    /** Estimates the chance that two states agree in their lowest bits. */
+    private double agreement(long[] sample, int bits) {
+        long[] masks = Ownership.masks(shape, bits);
+        int count = sample.length / shape.words();
+        long[] hashes = new long[count];
+        for (int index = 0; index < count; index++) {
+            hashes[index] = Ownership.hash(masks, sample, index * shape.words());
+        }
+        Arrays.sort(hashes);
+        long pairs = 1;
+        for (int index = 1, run = 0; index < count; index++) {
+            run = hashes[index] == hashes[index - 1] ? run + 1 : 0;
+            pairs += run;
+        }
+        return 2.0 * pairs / Math.max(1, (long) count * (count - 1));
+    }
+}

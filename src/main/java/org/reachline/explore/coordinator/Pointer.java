@@ -1,0 +1,30 @@
+package org.reachline.explore.coordinator;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.store.Cbor;
+import org.reachline.transport.Peer;
+/**
+ * An entry of the checkpoint log: where a manifest is.
+ *
+ * @param version of the pointer, the manifest, the segments and the packing of states in them
+ * @param holders the nodes that hold the manifest
+ */
+record Pointer(int version, int generation, String file, List<Peer> holders) {
+    static final int VERSION = 1;
+
+    /** Reads the entries of a log, and passes over those of another version. */
+    static List<Pointer> readAll(List<byte[]> entries) {
+        List<Pointer> pointers = new ArrayList<>();
+        for (byte[] entry : entries) {
+            try {
+                pointers.add(Cbor.read(entry, Pointer.class));
+            } catch (UncheckedIOException _) {
+                // A checkpoint can be recomputed, so an unreadable one is as good as none.
+            }
+        }
+        pointers.removeIf(pointer -> pointer.version() != VERSION);
+        return pointers;
+    }
+}

@@ -1,0 +1,84 @@
+package org.reachline.explore.group;
+
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.message.Message;
+import org.reachline.task.NoVerdictException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * A party of an attempt. Any thread may post to it; one thread, or a simulation, drives it by {@link #doWork}.
+ *
+ * <p>Its mailbox is bounded by the protocol: one wave is under way at a time, and batches need credit.
+ */
+public abstract class Actor {
+    /** Returned by {@link #doWork} once the actor has ended. */
+    public static final long ENDED = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Actor.class);
+
+    private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+    private volatile Runnable wake = () -> {};
+    private boolean ended;
+
+    /** Sets what makes the driver call {@link #doWork} soon. */
+    public final void wakeBy(Runnable wake) {
+        this.wake = wake;
+    }
+
+    public final void post(Message message) {
+        execute(() -> receive(message));
+    }
+
+    /** Runs an action on the actor's own thread. */
+    public final void execute(Runnable action) {
+        mailbox.add(action);
+        wake.run();
+    }
+
+    /** Continues on the actor's own thread once a future completes. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are handled.
+    public final <T> void await(CompletableFuture<T> future, Consumer<T> onValue, Consumer<Throwable> onError) {
+        future.whenComplete((value, error) -> execute(() -> {
+            if (error == null) {
+                onValue.accept(value);
+            } else {
+                onError.accept(error instanceof CompletionException && error.getCause() != null ? error.getCause() : error);
+            }
+        }));
+    }
+
+    /** Does a bounded amount of work, and returns the nanoseconds it may now rest unless woken, or {@link #ENDED}. */
+    public final long doWork() {
+        try {
+            for (Runnable action; !ended && (action = mailbox.poll()) != null; ) {
+                action.run();
+            }
+            long restNanos = ended ? ENDED : advance();
+            return ended ? ENDED : restNanos;
+        } catch (RuntimeException | Error e) {
+            if (!(e instanceof NoVerdictException || e instanceof InterruptedAttemptException)) {
+                LOG.error("an exploration failed", e);
+            }
+            fail(Message.Failure.of(e));
+            return ENDED;
+        }
+    }
+
+    /** Marks the actor as ended: it will be given nothing more to do. */
+    protected final void end() {
+        ended = true;
+    }
+
+    protected abstract void receive(Message message);
+
+    /** Does what no message prompts, and returns the nanoseconds until more is due. */
+    protected abstract long advance();
+
+    /** Passes on a failure, frees everything, and ends. */
+    protected abstract void fail(Message.Failure failure);
+}

@@ -1,0 +1,22 @@
+package org.reachline.explore.group;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.transport.Peer;
+/** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */
+public interface RunFiles {
+    /** Writes a file on this node, without syncing it. Fails with {@link NoVerdictException} if the disk is full. */
+    CompletableFuture<Void> write(String name, byte[] bytes);
+
+    /**
+     * Syncs a written file, and a copy on the first of the candidates that takes it. Gives the nodes that hold it, and
+     * fails if there are candidates and none does.
+     */
+    CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
+
+    /** Reads the first intact copy, from this node or else from the holders. */
+    CompletableFuture<byte[]> read(String name, List<Peer> holders);
+
+    /** Deletes a file from the holders that can be reached. */
+    void delete(String name, List<Peer> holders);
+}

@@ -1,0 +1,40 @@
+package org.reachline.explore.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** A segment that one worker answers for, wherever its states are at the moment. Used by that worker's thread. */
+final class KeptSegment {
+    final long number;
+    final long attempt;
+    int count;
+
+    /** Null while the states are only in files. */
+    @Nullable Segment content;
+
+    /** Whether this node has the file. */
+    boolean written;
+
+    /** The nodes on which the file is synced. */
+    List<String> holders = List.of();
+
+    boolean loading;
+
+    /** How many cursors need the content soon. */
+    int pins;
+
+    KeptSegment(long number, long attempt) {
+        this.number = number;
+        this.attempt = attempt;
+    }
+
+    String fileName() {
+        return "segment-" + attempt + "-" + Long.toHexString(number);
+    }
+
+    /** Drops the content if no cursor needs it and it can be read again. */
+    void evictIfIdle() {
+        if (pins == 0 && (written || !holders.isEmpty())) {
+            content = null;
+        }
+    }
+}

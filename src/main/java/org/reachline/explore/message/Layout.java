@@ -1,0 +1,14 @@
+package org.reachline.explore.message;
+
+
+/**
+ * Who owns which states during one epoch of an attempt.
+ *
+ * @param ownerBits how many of a state's lowest bits choose its partition
+ * @param weights for each worker that owns states, its share of the partitions
+ */
+public record Layout(int epoch, int ownerBits, int[] weights) {
+    public int owners() {
+        return weights.length;
+    }
+}

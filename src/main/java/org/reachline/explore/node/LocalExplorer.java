@@ -1,0 +1,148 @@
+package org.reachline.explore.node;
+
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.Exploration;
+import org.reachline.graph.StateGraphs;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+import org.reachline.task.Task;
+import org.reachline.task.Work;
+import org.slf4j.LoggerFactory;
+import java.nio.channels.OverlappingFileLockException;
+import java.time.Instant;
+import java.util.HexFormat;
+
+/**
+ * Explores on this machine's threads. A run is named after its task, so a check that was killed resumes when the same
+ * task is started again. A lock on one byte of a shared file keeps two processes out of the same run. Thread-safe.
+ */
+public final class LocalExplorer implements AutoCloseable {
+    private static final Duration ABANDONED_AFTER = Duration.ofDays(3);
+
+    private final Path folder;
+    private final RunFolders folders;
+    private final NodeExplorer node;
+    private @Nullable FileChannel locks;
+    private long lastAttempt;
+
+    public LocalExplorer(Path folder, MemoryPool memory, Function<byte[], Task> decode, Function<Task, StateGraphs> graphs) {
+        this.folder = folder;
+        folders = new RunFolders(folder);
+        node = new NodeExplorer(new NoLinks(), folder, memory, decode, graphs);
+    }
+
+    /** Starts or resumes exploring a task. Its files are deleted when it ends. */
+    public synchronized Exploration start(byte[] task, CheckOptions options, int threads) {
+        FileLock lock = lockRunOf(task);
+        String run = HexFormat.of().toHexDigits(lock.position());
+        lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
+        Assignment assignment = new Assignment(run, lastAttempt, task, options, List.of(new Assignment.Member(NoLinks.SELF, threads)), List.of());
+        Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
+        return new Local(exploration, exploration.outcome().thenApply(LocalExplorer::withOwnWork).whenComplete((_, _) -> discard(run, lock)));
+    }
+
+    /** Leaves out of the work the states that an earlier check explored. */
+    private static Outcome withOwnWork(Outcome outcome) {
+        Work work = outcome.work();
+        Work earlier = new Work(-Math.min(work.resumedStates(), work.exploredStates()), 0, 0, 0, 0, 0);
+        return new Outcome(outcome.complete(), outcome.shares(), outcome.witnesses(), work.plus(earlier));
+    }
+
+    /** Locks the first free run from the task's own onwards. */
+    private FileLock lockRunOf(byte[] task) {
+        try {
+            if (locks == null) {
+                Files.createDirectories(folder);
+                locks = FileChannel.open(folder.resolve("locks"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                discardAbandoned();
+            }
+            CRC32C checksum = new CRC32C();
+            checksum.update(task);
+            for (long position = checksum.getValue(); ; position++) {
+                FileLock lock = tryLock(position);
+                if (lock != null) {
+                    return lock;
+                }
+            }
+        } catch (IOException e) {
+            throw new NoVerdictException(NoVerdictException.Reason.DISK_FULL, "cannot keep checkpoints in " + folder + ": " + e);
+        }
+    }
+
+    private @Nullable FileLock tryLock(long position) throws IOException {
+        try {
+            return requireNonNull(locks).tryLock(position, 1, false);
+        } catch (OverlappingFileLockException _) {
+            return null;
+        }
+    }
+
+    private void discardAbandoned() throws IOException {
+        Instant oldest = Instant.now().minus(ABANDONED_AFTER);
+        for (String run : folders.runs()) {
+            if (run.matches("0[0-9a-f]{15}") && Instant.ofEpochMilli(folders.folderOf(run).toFile().lastModified()).isBefore(oldest)) {
+                FileLock lock = tryLock(HexFormat.fromHexDigitsToLong(run));
+                if (lock != null) {
+                    discard(run, lock);
+                }
+            }
+        }
+    }
+
+    private void discard(String run, FileLock lock) {
+        if (!lock.isValid()) {
+            return;
+        }
+        try (lock) {
+            folders.discard(run);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(LocalExplorer.class).debug("cannot unlock run {}", run, e);
+        }
+    }
+
+    /** Ends the runs under way, and leaves their checkpoints for another check to resume. */
+    @Override
+    public synchronized void close() {
+        try (node) {
+            if (locks != null) {
+                locks.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private record Local(Exploration exploration, CompletableFuture<Outcome> outcome) implements Exploration {
+        @Override
+        public Progress progress() {
+            return exploration.progress();
+        }
+
+        @Override
+        public void suspend() {
+            exploration.suspend();
+        }
+
+        @Override
+        public void cancel() {
+            exploration.cancel();
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package org.reachline.explore.node;
+
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.Explorer;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.Environment;
+import org.reachline.explore.group.Limits;
+import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.Envelope;
+import org.reachline.graph.StateGraphs;
+import org.reachline.store.Cbor;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
+/** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
+public final class NodeExplorer implements Explorer {
+    private static final int DISK_THREADS = 8;
+
+    private final Transport transport;
+    private final RunFolders folders;
+    private final MemoryPool memory;
+    private final Function<byte[], Task> decode;
+    private final Function<Task, StateGraphs> graphs;
+    private final ExecutorService disk = Executors.newFixedThreadPool(DISK_THREADS, Thread.ofPlatform().daemon().name("explore-disk-", 0).factory());
+    private final Host host = new Host(new Node());
+
+    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, Function<byte[], Task> decode, Function<Task, StateGraphs> graphs) {
+        this.transport = transport;
+        this.memory = memory;
+        this.decode = decode;
+        this.graphs = graphs;
+        folders = new RunFolders(folder);
+        transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
+        transport.serve(Topic.SEGMENTS, payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), disk));
+    }
+
+    @Override
+    public Exploration start(Assignment assignment, CheckpointLog checkpoints) {
+        return host.start(assignment, checkpoints);
+    }
+
+    @Override
+    public void abort(String run, long attempt) {
+        host.abort(run, attempt);
+    }
+
+    @Override
+    public Set<String> storedRuns() {
+        return folders.runs();
+    }
+
+    @Override
+    public void discard(String run) {
+        disk.execute(() -> folders.discard(run));
+    }
+
+    /** Ends all attempts, and waits for the disk. */
+    @Override
+    public void close() {
+        host.abortAll();
+        disk.close();
+    }
+
+    private final class Node implements Environment {
+        @Override
+        public Peer self() {
+            return transport.self();
+        }
+
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // Only the failure matters.
+        public int send(Peer to, Envelope envelope, Consumer<Throwable> onFailure) {
+            byte[] payload = Cbor.write(envelope);
+            transport.send(to, Topic.EXPLORE, payload).whenComplete((_, error) -> {
+                if (error != null) {
+                    onFailure.accept(error);
+                }
+            });
+            return payload.length;
+        }
+
+        @Override
+        public RunFiles files(String run) {
+            return new CopiedFiles(run, folders, transport, disk);
+        }
+
+        @Override
+        public MemoryPool memory() {
+            return memory;
+        }
+
+        @Override
+        public Limits limits() {
+            return Limits.DEFAULT;
+        }
+
+        @Override
+        public Task decode(byte[] task) {
+            return decode.apply(task);
+        }
+
+        @Override
+        public StateGraphs graphs(Task task) {
+            return graphs.apply(task);
+        }
+
+        @Override
+        public void spawn(String name, Actor actor, Runnable afterwards) {
+            Thread thread = Thread.ofPlatform().daemon().name("explore-" + name).unstarted(() -> drive(actor, afterwards));
+            actor.wakeBy(() -> LockSupport.unpark(thread));
+            thread.start();
+        }
+
+        private static void drive(Actor actor, Runnable afterwards) {
+            try {
+                for (long restNanos; (restNanos = actor.doWork()) != Actor.ENDED; ) {
+                    LockSupport.parkNanos(restNanos);
+                }
+            } finally {
+                afterwards.run();
+            }
+        }
+    }
+}

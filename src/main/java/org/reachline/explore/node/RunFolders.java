@@ -1,0 +1,138 @@
+package org.reachline.explore.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.reachline.store.DurableFiles;
+import org.reachline.task.NoVerdictException;
+import org.reachline.transport.Transport;
+import org.slf4j.LoggerFactory;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+
+/**
+ * The files of runs on this node's disk, a folder for each run. Thread-safe; calls block.
+ *
+ * <p>A file is a format version, a CRC-32C of its run, name and content, and the content.
+ */
+final class RunFolders {
+    private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final Pattern NAME = Pattern.compile("[\\w-]{1,200}");
+
+    private final Path root;
+
+    RunFolders(Path root) {
+        this.root = root;
+    }
+
+    Path folderOf(String run) {
+        return root.resolve(checked(run));
+    }
+
+    private Path pathOf(String run, String name) {
+        return folderOf(run).resolve(checked(name));
+    }
+
+    private static String checked(String name) {
+        checkArgument(NAME.matcher(name).matches(), "not the name of a run or a file: %s", name);
+        return name;
+    }
+
+    /** Writes a file without syncing it. A copy that is already there stays readable throughout. */
+    void write(String run, String name, byte[] content) {
+        ByteBuffer[] parts = {ByteBuffer.allocate(HEADER_BYTES).putInt(VERSION).putInt(checksum(run, name, content)).flip(), ByteBuffer.wrap(content)};
+        try {
+            Files.createDirectories(folderOf(run));
+            // Writing the same bytes over a file, unlike truncating it first, cannot harm a synced copy.
+            try (FileChannel file = FileChannel.open(pathOf(run, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                while (parts[0].hasRemaining() || parts[1].hasRemaining()) {
+                    file.write(parts);
+                }
+                file.truncate(file.position());
+            }
+        } catch (IOException e) {
+            throw diskFull(e);
+        }
+    }
+
+    void sync(String run, String name) {
+        try {
+            for (Path path : List.of(pathOf(run, name), folderOf(run), root)) {
+                DurableFiles.sync(path);
+            }
+        } catch (IOException e) {
+            throw diskFull(e);
+        }
+    }
+
+    private static RuntimeException diskFull(IOException cause) {
+        return cause instanceof NoSuchFileException ? new UncheckedIOException(cause) : new NoVerdictException(NoVerdictException.Reason.DISK_FULL, "the disk is full or cannot be written: " + cause.getMessage());
+    }
+
+    /** Throws {@link UncheckedIOException} if the file is missing or damaged. */
+    byte[] read(String run, String name) {
+        try (FileChannel file = FileChannel.open(pathOf(run, name))) {
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+            ByteBuffer content = ByteBuffer.allocate(Math.clamp(file.size() - HEADER_BYTES, 0, Transport.MAX_PAYLOAD_BYTES));
+            ByteBuffer[] parts = {header, content};
+            long read;
+            do {
+                read = file.read(parts);
+            } while (read > 0 && content.hasRemaining());
+            if (header.getInt(0) != VERSION || header.getInt(Integer.BYTES) != checksum(run, name, content.array())) {
+                throw new IOException(name + " is damaged");
+            }
+            return content.array();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static int checksum(String run, String name, byte[] content) {
+        CRC32C checksum = new CRC32C();
+        checksum.update((run + "/" + name).getBytes(StandardCharsets.UTF_8));
+        checksum.update(content);
+        return (int) checksum.getValue();
+    }
+
+    void delete(String run, String name) {
+        try {
+            Files.deleteIfExists(pathOf(run, name));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Set<String> runs() {
+        try (Stream<Path> folders = Files.list(root)) {
+            return folders.filter(Files::isDirectory).map(folder -> folder.getFileName().toString()).filter(NAME.asMatchPredicate()).collect(Collectors.toSet());
+        } catch (IOException _) {
+            return Set.of();
+        }
+    }
+
+    /** Deletes a run's folder. What cannot be deleted now is listed again by {@link #runs}. */
+    void discard(String run) {
+        try {
+            if (Files.exists(folderOf(run))) {
+                MoreFiles.deleteRecursively(folderOf(run), RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(RunFolders.class).debug("cannot delete the files of {}", run, e);
+        }
+    }
+}

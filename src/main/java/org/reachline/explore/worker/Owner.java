@@ -1,0 +1,152 @@
+package org.reachline.explore.worker;
+
+import java.util.function.BiConsumer;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.log.Cursor;
+import org.reachline.explore.log.StateLog;
+import org.reachline.explore.message.Batch;
+import org.reachline.explore.message.Counts;
+import org.reachline.explore.message.Layout;
+import org.reachline.explore.message.Message;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Slice;
+import org.reachline.explore.table.VisitedSet;
+import org.reachline.graph.StateBuffer;
+/**
+ * One worker's part of the states under one layout, and the path of each state through it: expanded from the log, sorted
+ * by owner, sent, looked up in its owner's visited set and, if new, logged. Used by that worker's thread.
+ */
+final class Owner implements AutoCloseable {
+    private static final int CHUNK_STATES = 512;
+    private static final int SLICE_CHUNKS = 64;
+
+    private final Session session;
+    private final int self;
+    private final Search search;
+    private final Layout layout;
+    private final int words;
+    private final int batchWords;
+    private final Sorter sorter;
+    private final Exchange exchange;
+    private final VisitedSet visited;
+    private final StateBuffer buffer = new StateBuffer();
+    private long busyNanos;
+
+    Owner(Session session, int self, Search search, Layout layout, BiConsumer<Integer, Message> network) {
+        this.session = session;
+        this.self = self;
+        this.search = search;
+        this.layout = layout;
+        words = search.shape().words();
+        batchWords = session.environment().limits().batchWords();
+        sorter = new Sorter(search.shape(), layout);
+        exchange = new Exchange(session, self, search.shape(), layout, network);
+        visited = new VisitedSet(search.shape(), session.environment().memory());
+        search.log().rewind();
+    }
+
+    int epoch() {
+        return layout.epoch();
+    }
+
+    void accept(Message.Bundle bundle) {
+        exchange.accept(bundle);
+    }
+
+    Counts counts(long bytesSent) {
+        StateLog log = search.log();
+        return new Counts(exchange.sent(), exchange.received(), visited.size(), log.frontier().remaining(), log.unrestored().remaining(), bytesSent, busyNanos, busyNanos);
+    }
+
+    Note.Load load(int sampleStates) {
+        return new Note.Load(self, visited.size(), busyNanos, search.log().sample(sampleStates));
+    }
+
+    /** Takes in the waiting batches, sends one slice, and returns the nanoseconds that it may then rest. */
+    long advance(Order.Phase phase) {
+        long startNanos = session.environment().nanoTime();
+        takeInBatches();
+        long lingerNanos = exchange.lingerLeft(startNanos);
+        boolean sent = phase != Order.Phase.HOLD && sendSlice(phase, lingerNanos > 0);
+        if (lingerNanos == 0) {
+            exchange.flush(startNanos);
+        }
+        if (phase == Order.Phase.EXPLORE) {
+            busyNanos += session.environment().nanoTime() - startNanos;
+        }
+        return sent ? 0 : lingerNanos > 0 ? lingerNanos : Long.MAX_VALUE;
+    }
+
+    private void takeInBatches() {
+        for (Batch batch; !search.log().congested() && (batch = exchange.take()) != null; ) {
+            buffer.setLength(0);
+            long[] states = buffer.reserve(batch.count() * words);
+            exchange.decode(batch, states);
+            takeIn(states, batch.count(), batch.parents());
+        }
+    }
+
+    private void takeIn(long[] states, int count, Slice parents) {
+        int fresh = visited.keepNew(states, count);
+        if (!parents.equals(Slice.RESTORED)) {
+            search.log().append(states, fresh, parents);
+        }
+    }
+
+    /** Sends the next slice's states, or their successors. While bundles linger, a small frontier is left to grow. */
+    private boolean sendSlice(Order.Phase phase, boolean lingering) {
+        boolean restoring = phase == Order.Phase.RESTORE;
+        Cursor cursor = restoring ? search.log().unrestored() : search.log().frontier();
+        Cursor.Readable next = cursor.peek();
+        if (next == null || search.log().congested() || !exchange.hasCredit() || (lingering && cursor.remaining() < batchWords)) {
+            return false;
+        }
+        Slice slice = next.slice();
+        long[] states = next.content().states();
+        int done = slice.from();
+        for (int chunk = 0; chunk < SLICE_CHUNKS && done < slice.to() && sorter.fullestWords() < batchWords; chunk++) {
+            int end = Math.min(slice.to(), done + Math.min(CHUNK_STATES, batchWords));
+            done = restoring ? restore(states, done, end) : expand(states, new Slice(slice.segment(), done, end));
+        }
+        cursor.advanceTo(done);
+        Slice parents = restoring ? Slice.RESTORED : new Slice(slice.segment(), slice.from(), done);
+        for (int owner = 0; owner < layout.owners(); owner++) {
+            int count = sorter.take(owner);
+            if (count > 0) {
+                exchange.send(owner, sorter.statesOf(owner), count, parents);
+            }
+        }
+        return true;
+    }
+
+    private int restore(long[] states, int from, int to) {
+        sorter.add(states, from, to);
+        takeInOwn(Slice.RESTORED);
+        return to;
+    }
+
+    private int expand(long[] states, Slice chunk) {
+        int done = search.expand(states, chunk, buffer);
+        Slice parents = new Slice(chunk.segment(), chunk.from(), done);
+        if (self == 0 && layout.owners() == 1) {
+            takeIn(buffer.words(), buffer.length() / words, parents);
+        } else {
+            sorter.add(buffer.words(), 0, buffer.length() / words);
+            takeInOwn(parents);
+        }
+        return done;
+    }
+
+    private void takeInOwn(Slice parents) {
+        int count = sorter.take(self);
+        if (count > 0) {
+            takeIn(sorter.statesOf(self), count, parents);
+        }
+    }
+
+    @Override
+    public void close() {
+        visited.close();
+    }
+}

@@ -12,6 +12,7 @@ import org.reachline.explore.message.Counts;
 import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.table.Shape;
+
 /**
  * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
  * state's lowest bits as share it out evenly, and in proportion to the workers' speed. A new layout costs sending every
@@ -69,13 +70,18 @@ final class Balancer {
             narrowSinceNanos = nowNanos;
         }
         if (layout.owners() == 1) {
-            return group.workers() > 1 && (counts.visited() > soloStates || (counts.frontier() >= wideStates && counts.visited() >= 4 * wideStates && counts.visited() >= 2 * surveyedStates));
+            return group.workers() > 1
+                    && (counts.visited() > soloStates
+                            || (counts.frontier() >= wideStates
+                                    && counts.visited() >= 4 * wideStates
+                                    && counts.visited() >= 2 * surveyedStates));
         }
         return staysNarrow(counts, nowNanos) || counts.visited() >= Math.max(4 * wideStates, 2 * surveyedStates);
     }
 
     private boolean staysNarrow(Counts counts, long nowNanos) {
-        return counts.visited() < soloStates / 2 && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
+        return counts.visited() < soloStates / 2
+                && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
     }
 
     /** Takes on a better layout if a survey shows one, and returns whether it did. */
@@ -88,13 +94,16 @@ final class Balancer {
             patienceNanos *= 2;
             return change(shape.stateBits(), equalWeights(1));
         }
-        if (layout.ownerBits() < shape.stateBits() && skew(counts, loads) > MAX_SKEW && counts.visited() > EARLY_STATES_PER_OWNER / 4 * layout.owners()) {
+        if (layout.ownerBits() < shape.stateBits()
+                && skew(counts, loads) > MAX_SKEW
+                && counts.visited() > EARLY_STATES_PER_OWNER / 4 * layout.owners()) {
             leastOwnerBits = (layout.ownerBits() + shape.stateBits() + 1) / 2;
             return change(ownerBits(loads), layout.weights());
         }
         long meanNanos = counts.busyNanos() / layout.owners();
         long restoreNanos = counts.visited() / layout.owners() * RESTORE_NANOS_PER_STATE;
-        if (counts.busiestNanos() > MAX_SLOWNESS * meanNanos && counts.busiestNanos() - meanNanos > 10 * patienceNanos + restoreNanos) {
+        if (counts.busiestNanos() > MAX_SLOWNESS * meanNanos
+                && counts.busiestNanos() - meanNanos > 10 * patienceNanos + restoreNanos) {
             patienceNanos *= 2;
             return change(layout.ownerBits(), weightsBySpeed(loads, meanNanos));
         }
@@ -102,7 +111,8 @@ final class Balancer {
             return false;
         }
         int bits = ownerBits(loads);
-        return bits <= layout.ownerBits() - Math.max(WORTHWHILE_BITS, layout.ownerBits() / 8) && change(bits, layout.weights());
+        return bits <= layout.ownerBits() - Math.max(WORTHWHILE_BITS, layout.ownerBits() / 8)
+                && change(bits, layout.weights());
     }
 
     private boolean change(int ownerBits, int[] weights) {
@@ -116,8 +126,12 @@ final class Balancer {
 
     /** Returns the states of the fullest owner, against what its weight gives it. */
     private double skew(Counts counts, List<Note.Load> loads) {
-        double statesPerWeight = (double) counts.visited() / IntStream.of(layout.weights()).sum();
-        return loads.stream().mapToDouble(load -> load.visited() / statesPerWeight / layout.weights()[load.worker()]).max().orElse(1);
+        double statesPerWeight =
+                (double) counts.visited() / IntStream.of(layout.weights()).sum();
+        return loads.stream()
+                .mapToDouble(load -> load.visited() / statesPerWeight / layout.weights()[load.worker()])
+                .max()
+                .orElse(1);
     }
 
     private int[] weightsBySpeed(List<Note.Load> loads, long meanNanos) {
@@ -131,7 +145,9 @@ final class Balancer {
 
     /** Returns the fewest bits on which two sampled states agree so rarely that the owners' shares will be even. */
     private int ownerBits(List<Note.Load> loads) {
-        long[] sample = loads.stream().flatMapToLong(load -> LongStream.of(load.sample())).toArray();
+        long[] sample = loads.stream()
+                .flatMapToLong(load -> LongStream.of(load.sample()))
+                .toArray();
         int low = leastOwnerBits;
         int high = shape.stateBits();
         while (low < high) {

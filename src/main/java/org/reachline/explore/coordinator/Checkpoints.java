@@ -1,6 +1,7 @@
 package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Saves and finds a run's checkpoints. A manifest is written once all its segments are durable, and committed once it is
  * durable itself. Used by the coordinator's thread.
@@ -67,13 +69,18 @@ final class Checkpoints {
             usable.remove(pointer);
             findNewest(then);
         };
-        coordinator.await(session.files().read(pointer.file(), pointer.holders()).thenApply(bytes -> Cbor.read(bytes, Manifest.class)), manifest -> {
-            if (manifest.segments().stream().anyMatch(segment -> lost.contains(segment.number()))) {
-                tryOlder.run();
-            } else {
-                then.accept(Optional.of(manifest));
-            }
-        }, _ -> tryOlder.run());
+        coordinator.await(
+                session.files()
+                        .read(pointer.file(), pointer.holders())
+                        .thenApply(bytes -> Cbor.read(bytes, Manifest.class)),
+                manifest -> {
+                    if (manifest.segments().stream().anyMatch(segment -> lost.contains(segment.number()))) {
+                        tryOlder.run();
+                    } else {
+                        then.accept(Optional.of(manifest));
+                    }
+                },
+                _ -> tryOlder.run());
     }
 
     void markLost(long segment) {
@@ -116,21 +123,25 @@ final class Checkpoints {
         List<Peer> targets = session.group().copyTargets(session.environment().self());
         CompletableFuture<Pointer> saved = files.write(file, Cbor.write(manifest))
                 .thenCompose(_ -> files.secure(file, targets))
-                .thenApply(holders -> new Pointer(Pointer.VERSION, session.group().plan().generation(), file, holders));
+                .thenApply(holders ->
+                        new Pointer(Pointer.VERSION, session.group().plan().generation(), file, holders));
         coordinator.await(saved, this::commit, this::giveUp);
     }
 
     private void commit(Pointer pointer) {
-        coordinator.await(log.commit(Cbor.write(pointer)), _ -> {
-            writing = false;
-            usable.push(pointer);
-            committed.push(pointer);
-            while (committed.size() > CheckpointLog.KEPT) {
-                Pointer old = committed.removeLast();
-                usable.remove(old);
-                session.files().delete(old.file(), old.holders());
-            }
-        }, this::giveUp);
+        coordinator.await(
+                log.commit(Cbor.write(pointer)),
+                _ -> {
+                    writing = false;
+                    usable.push(pointer);
+                    committed.push(pointer);
+                    while (committed.size() > CheckpointLog.KEPT) {
+                        Pointer old = committed.removeLast();
+                        usable.remove(old);
+                        session.files().delete(old.file(), old.holders());
+                    }
+                },
+                this::giveUp);
     }
 
     private void giveUp(Throwable cause) {

@@ -1,6 +1,7 @@
 package org.reachline.explore.coordinator;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Leads one attempt. Every decision that needs a true global count is made at a consistent cut: all workers hold, and
  * have received all that they sent. There the attempt ends if the frontier is empty, and otherwise may take a checkpoint
@@ -42,7 +44,7 @@ public final class Coordinator extends Actor implements Exploration {
     private final Checkpoints checkpoints;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> published;
-private volatile Progress progress = Progress.NONE;
+    private volatile Progress progress = Progress.NONE;
     private volatile boolean suspending;
     private final Plan plan;
     private @Nullable Ledger ledger;
@@ -52,8 +54,8 @@ private volatile Progress progress = Progress.NONE;
     private int recoveries;
 
     /** The outcome is held back until {@code freed} completes. */
-public Coordinator(Session session, CheckOptions options, CheckpointLog log, CompletableFuture<Void> freed) {
-published = freed.thenCompose(_ -> outcome);
+    public Coordinator(Session session, CheckOptions options, CheckpointLog log, CompletableFuture<Void> freed) {
+        published = freed.thenCompose(_ -> outcome);
         this.session = session;
         this.options = options;
         plan = session.group().plan();
@@ -64,7 +66,10 @@ published = freed.thenCompose(_ -> outcome);
 
     /** Returns the plan of an attempt that continues the checkpoints in a log. */
     public static Plan plan(Assignment assignment, CheckpointLog log) {
-        int generation = Pointer.readAll(log.entries()).stream().mapToInt(pointer -> pointer.generation() + 1).max().orElse(0);
+        int generation = Pointer.readAll(log.entries()).stream()
+                .mapToInt(pointer -> pointer.generation() + 1)
+                .max()
+                .orElse(0);
         return new Plan(assignment.attempt(), generation, assignment.task(), assignment.members(), assignment.spares());
     }
 
@@ -92,34 +97,43 @@ published = freed.thenCompose(_ -> outcome);
         if (recoveries++ > MAX_RECOVERIES) {
             throw new InterruptedAttemptException("stored states keep getting lost");
         }
-        checkpoints.findNewest(found -> startFrom(found.orElseGet(() -> Manifest.empty(session.graphs().chooseEncoding()))));
+        checkpoints.findNewest(found ->
+                startFrom(found.orElseGet(() -> Manifest.empty(session.graphs().chooseEncoding()))));
     }
 
     private void startFrom(Manifest manifest) {
         boolean spread = options.spread() > 1 || !manifest.segments().isEmpty();
         List<Order.Adoption> adoptions = manifest.adoptions(session.group());
         Shape shape = Shape.of(session.graph(manifest.encoding()));
-        balancer = new Balancer(session, shape, spread, balancer == null ? 0 : balancer.layout().epoch() + 1);
+        balancer = new Balancer(
+                session, shape, spread, balancer == null ? 0 : balancer.layout().epoch() + 1);
         ledger = null;
         tracer = null;
         checkpoints.continueFrom(manifest);
         checkpointNanos = now();
-        waves.enlist(balancer.layout().owners(), plan, () -> waves.send(new Order.Reset(manifest.encoding(), adoptions, manifest.peers(), false), report -> {
-            ledger = new Ledger(manifest, adoptions);
-            if (absorb(report)) {
-                arrange();
-            }
-        }));
+        waves.enlist(
+                balancer.layout().owners(),
+                plan,
+                () -> waves.send(new Order.Reset(manifest.encoding(), adoptions, manifest.peers(), false), report -> {
+                    ledger = new Ledger(manifest, adoptions);
+                    if (absorb(report)) {
+                        arrange();
+                    }
+                }));
     }
 
     /** Takes on the balancer's layout. No batch is in flight, or all in flight are abandoned. */
     private void arrange() {
         Layout layout = balancer().layout();
         if (layout.owners() > waves.span()) {
-            waves.enlist(layout.owners(), plan, () -> waves.send(new Order.Reset(ledger().encoding(), List.of(), List.of(), true), _ -> arrange()));
+            waves.enlist(
+                    layout.owners(),
+                    plan,
+                    () -> waves.send(new Order.Reset(ledger().encoding(), List.of(), List.of(), true), _ -> arrange()));
             return;
         }
-        LOG.debug("epoch {}: {} owners by {} bits, at {}", layout.epoch(), layout.owners(), layout.ownerBits(), progress);
+        LOG.debug(
+                "epoch {}: {} owners by {} bits, at {}", layout.epoch(), layout.owners(), layout.ownerBits(), progress);
         waves.send(new Order.Arrange(layout), _ -> restore());
     }
 
@@ -183,7 +197,8 @@ published = freed.thenCompose(_ -> outcome);
     }
 
     private boolean checkpointDue() {
-        return !checkpoints.busy() && (suspending || now() - checkpointNanos >= TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()));
+        return !checkpoints.busy()
+                && (suspending || now() - checkpointNanos >= TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()));
     }
 
     private void checkpointIfDue() {
@@ -194,7 +209,9 @@ published = freed.thenCompose(_ -> outcome);
         boolean handingOver = suspending;
         checkpointNanos = now();
         waves.send(new Order.Cut(), report -> {
-            checkpoints.begin(ledger().cut(report.notesOf(Note.Unexpanded.class), handingOver), report.notesOf(Note.Sealed.class));
+            checkpoints.begin(
+                    ledger().cut(report.notesOf(Note.Unexpanded.class), handingOver),
+                    report.notesOf(Note.Sealed.class));
             if (handingOver) {
                 handOver();
             } else {
@@ -224,13 +241,19 @@ published = freed.thenCompose(_ -> outcome);
         }
         leave();
         Model model = session.task().model();
-        outcome.complete(ledger().outcome(model, complete, traces.witnesses(model, session.graph(ledger().encoding()))));
+        outcome.complete(
+                ledger().outcome(model, complete, traces.witnesses(model, session.graph(ledger().encoding()))));
     }
 
     private void poll(Order.Phase phase, Consumer<Counts> then) {
         waves.send(new Order.Poll(phase), report -> {
             Counts counts = report.counts();
-            waves.requireProgress(counts.received() + counts.sent() + ledger().progress().states() - counts.frontier() - counts.unrestored() + (tracer == null ? 0 : tracer.replies()));
+            waves.requireProgress(counts.received()
+                    + counts.sent()
+                    + ledger().progress().states()
+                    - counts.frontier()
+                    - counts.unrestored()
+                    + (tracer == null ? 0 : tracer.replies()));
             then.accept(counts);
         });
     }
@@ -244,7 +267,8 @@ published = freed.thenCompose(_ -> outcome);
             recover();
         } else if (!outgrown.isEmpty()) {
             LOG.debug("the encoding is outgrown at {}", progress);
-            startFrom(Manifest.empty(session.graphs().widen(ledger().encoding(), outgrown.getFirst().source())));
+            startFrom(Manifest.empty(session.graphs()
+                    .widen(ledger().encoding(), outgrown.getFirst().source())));
         } else {
             ledger().record(report);
             progress = ledger().progress();

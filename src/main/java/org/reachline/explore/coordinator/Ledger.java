@@ -1,6 +1,7 @@
 package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import org.reachline.task.Progress;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
+
 /** What the coordinator knows of a run since it last started from a checkpoint, or from nothing. Used by its thread. */
 final class Ledger {
     private final Manifest base;
@@ -64,7 +66,9 @@ final class Ledger {
 
     /** Returns the first deadlock or violation. */
     Optional<Note.Found> firstFault() {
-        return findings.values().stream().filter(found -> found.goal().kind() != Goal.Kind.EXIT).findFirst();
+        return findings.values().stream()
+                .filter(found -> found.goal().kind() != Goal.Kind.EXIT)
+                .findFirst();
     }
 
     Progress progress() {
@@ -77,18 +81,33 @@ final class Ledger {
 
     void requireWithin(long maxStates) {
         if (tallies.stream().anyMatch(tally -> tally.states() > maxStates)) {
-            throw new NoVerdictException(NoVerdictException.Reason.STATE_LIMIT, "more than " + maxStates + " states, the limit that --max-states sets");
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT,
+                    "more than " + maxStates + " states, the limit that --max-states sets");
         }
     }
 
     /** Asserts, at a consistent cut, that each visited state is either expanded or queued. */
     void requireBalanced() {
-        checkState(counts.drained() && counts.visited() == expanded() + counts.frontier(), "the counts do not add up: %s with %s expanded", counts, expanded());
+        checkState(
+                counts.drained() && counts.visited() == expanded() + counts.frontier(),
+                "the counts do not add up: %s with %s expanded",
+                counts,
+                expanded());
     }
 
     /** Returns the manifest of this cut, still without its segments. */
     Manifest cut(List<Note.Unexpanded> unexpanded, boolean handedOver) {
-        return new Manifest(encoding(), List.of(), List.of(), unexpanded, tallies, findings(), resumedStates(), bytesSent(), handedOver);
+        return new Manifest(
+                encoding(),
+                List.of(),
+                List.of(),
+                unexpanded,
+                tallies,
+                findings(),
+                resumedStates(),
+                bytesSent(),
+                handedOver);
     }
 
     private long resumedStates() {
@@ -100,13 +119,20 @@ final class Ledger {
     }
 
     Outcome outcome(Model model, boolean complete, List<Witness> witnesses) {
-        List<Share> shares = IntStream.range(0, complete ? tallies.size() : 0).mapToObj(index -> share(model.configurations().get(index), tallies.get(index))).toList();
+        List<Share> shares = IntStream.range(0, complete ? tallies.size() : 0)
+                .mapToObj(index -> share(model.configurations().get(index), tallies.get(index)))
+                .toList();
         return new Outcome(complete, shares, witnesses, new Work(expanded(), 0, 0, 0, resumedStates(), bytesSent()));
     }
 
     private static Share share(Configuration configuration, Tally tally) {
         BitSet fired = BitSet.valueOf(tally.fired());
-        List<Integer> neverFired = IntStream.range(0, configuration.transitions().size()).filter(transition -> !fired.get(transition)).boxed().toList();
-        return new Share(BigInteger.valueOf(tally.states()), BigInteger.valueOf(tally.edges()), neverFired, tally.switchOnly());
+        List<Integer> neverFired = IntStream.range(
+                        0, configuration.transitions().size())
+                .filter(transition -> !fired.get(transition))
+                .boxed()
+                .toList();
+        return new Share(
+                BigInteger.valueOf(tally.states()), BigInteger.valueOf(tally.edges()), neverFired, tally.switchOnly());
     }
 }

@@ -1,7 +1,6 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.transport.Peer;
-import  java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +11,24 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.StoredSegment;
 import org.reachline.graph.Tally;
+import org.reachline.transport.Peer;
+
 /**
  * A checkpoint: everything that was logged, counted and found at one consistent cut.
  *
  * @param peers the nodes that hold its segments
  * @param handedOver whether it ended a suspended attempt, so that resuming it follows no failure
  */
-record Manifest(byte[] encoding, List<StoredSegment> segments, List<Peer> peers, List<Note.Unexpanded> unexpanded, List<Tally> tallies, List<Note.Found> findings, long resumedStates, long bytesSent, boolean handedOver) {
+record Manifest(
+        byte[] encoding,
+        List<StoredSegment> segments,
+        List<Peer> peers,
+        List<Note.Unexpanded> unexpanded,
+        List<Tally> tallies,
+        List<Note.Found> findings,
+        long resumedStates,
+        long bytesSent,
+        boolean handedOver) {
     /** Returns the checkpoint of a run that has done nothing. */
     static Manifest empty(byte[] encoding) {
         return new Manifest(encoding, List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, true);
@@ -29,19 +39,26 @@ record Manifest(byte[] encoding, List<StoredSegment> segments, List<Peer> peers,
     }
 
     Manifest withSegments(List<StoredSegment> stored, List<Peer> holders) {
-        return new Manifest(encoding, stored, holders, unexpanded, tallies, findings, resumedStates, bytesSent, handedOver);
+        return new Manifest(
+                encoding, stored, holders, unexpanded, tallies, findings, resumedStates, bytesSent, handedOver);
     }
 
     /** Gives each segment to a worker: on a member that holds it if there is one, and else the least loaded of all. */
     List<Order.Adoption> adoptions(Group group) {
-        Map<Long, Integer> expanded = unexpanded.stream().collect(Collectors.toMap(Note.Unexpanded::segment, Note.Unexpanded::from));
+        Map<Long, Integer> expanded =
+                unexpanded.stream().collect(Collectors.toMap(Note.Unexpanded::segment, Note.Unexpanded::from));
         long[] loads = new long[group.workers()];
         List<Order.Adoption> adoptions = new ArrayList<>();
         for (StoredSegment segment : segments) {
-            List<Integer> near = segment.holders().stream().flatMap(holder -> group.workersOn(holder).stream()).toList();
-            int keeper = (near.isEmpty() ? IntStream.range(0, loads.length).boxed() : near.stream()).min(Comparator.comparingLong(worker -> loads[worker])).orElseThrow();
+            List<Integer> near = segment.holders().stream()
+                    .flatMap(holder -> group.workersOn(holder).stream())
+                    .toList();
+            int keeper = (near.isEmpty() ? IntStream.range(0, loads.length).boxed() : near.stream())
+                    .min(Comparator.comparingLong(worker -> loads[worker]))
+                    .orElseThrow();
             loads[keeper] += segment.count();
-            adoptions.add(new Order.Adoption(keeper, segment, expanded.getOrDefault(segment.number(), segment.count())));
+            adoptions.add(
+                    new Order.Adoption(keeper, segment, expanded.getOrDefault(segment.number(), segment.count())));
         }
         return adoptions;
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
+
 /**
  * An entry of the checkpoint log: where a manifest is.
  *

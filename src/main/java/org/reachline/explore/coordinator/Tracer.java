@@ -1,6 +1,8 @@
 package org.reachline.explore.coordinator;
 
-import static java.util.Objects.requireNonNull;
+import org.reachline.interpreter.Interpreter;
+import  static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
+
 /** Rebuilds a path to each found state, by asking the keepers of its ancestors in turn. Used by the coordinator's thread. */
 final class Tracer {
     private final Ledger ledger;
@@ -70,7 +73,9 @@ final class Tracer {
             List<Move> moves = new ArrayList<>();
             for (long[] packed : backward.reversed().subList(1, backward.size())) {
                 State next = graph.unpack(packed, 0);
-                moves.add(interpreter.moveBetween(state, next).orElseThrow(() -> new IllegalStateException("a traced step is no edge")));
+                moves.add(interpreter
+                        .moveBetween(state, next)
+                        .orElseThrow(() -> new IllegalStateException("a traced step is no edge")));
                 state = next;
             }
             witnesses.add(new Witness(goal, entry, moves));

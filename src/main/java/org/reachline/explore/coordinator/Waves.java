@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Plan;
+
 /**
  * Sends one wave at a time, and notices when a group of several nodes stops answering or stops making progress. A single
  * node loses no message, so it is waited for however long it takes. Used by the coordinator's thread.
@@ -75,7 +77,8 @@ final class Waves {
 
     /** Runs an action after a pause that is small against the time that the attempt has taken. */
     void afterPause(Runnable action) {
-        long leastNanos = MIN_PAUSE_NANOS + LINK_PAUSE_NANOS * Math.min(span, session.group().nodes());
+        long leastNanos = MIN_PAUSE_NANOS
+                + LINK_PAUSE_NANOS * Math.min(span, session.group().nodes());
         later = action;
         dueNanos = now() + Math.min(MAX_PAUSE_NANOS, Math.max(leastNanos, (now() - startNanos) / PAUSES_PER_RUN));
     }

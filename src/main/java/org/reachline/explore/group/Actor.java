@@ -10,6 +10,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.task.NoVerdictException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * A party of an attempt. Any thread may post to it; one thread, or a simulation, drives it by {@link #doWork}.
  *
@@ -47,7 +48,8 @@ public abstract class Actor {
             if (error == null) {
                 onValue.accept(value);
             } else {
-                onError.accept(error instanceof CompletionException && error.getCause() != null ? error.getCause() : error);
+                onError.accept(
+                        error instanceof CompletionException && error.getCause() != null ? error.getCause() : error);
             }
         }));
     }

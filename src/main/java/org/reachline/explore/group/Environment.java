@@ -6,6 +6,7 @@ import org.reachline.graph.StateGraphs;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
+
 /** All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it. */
 public interface Environment {
     Peer self();

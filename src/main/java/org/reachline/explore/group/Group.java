@@ -1,16 +1,17 @@
 package org.reachline.explore.group;
 
-import java.util.concurrent.ConcurrentHashMap;
-import  java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.message.Plan;
 import org.reachline.transport.Peer;
+
 /** The workers of an attempt, the nodes they run on, and the routes between them. Thread-safe. */
 public final class Group {
     private static final int TREE_FANOUT = 20;
@@ -28,7 +29,11 @@ public final class Group {
         meet(plan.spares());
         for (Assignment.Member member : plan.members()) {
             peers.put(member.peer().name(), member.peer());
-            workersOfNode.put(member.peer().name(), IntStream.range(workers(), workers() + member.threads()).boxed().toList());
+            workersOfNode.put(
+                    member.peer().name(),
+                    IntStream.range(workers(), workers() + member.threads())
+                            .boxed()
+                            .toList());
             nodeOfWorker.addAll(Collections.nCopies(member.threads(), member.peer()));
         }
         gridColumns = nodes() <= MAX_DIRECT_NODES ? workers() : (int) Math.ceil(Math.sqrt(workers()));
@@ -58,7 +63,8 @@ public final class Group {
 
     /** Whether a node was up when the attempt began, as far as the plan tells. */
     public boolean wasUp(String node) {
-        return workersOfNode.containsKey(node) || plan.spares().stream().anyMatch(spare -> spare.name().equals(node));
+        return workersOfNode.containsKey(node)
+                || plan.spares().stream().anyMatch(spare -> spare.name().equals(node));
     }
 
     /** Learns the addresses of nodes outside the group. */
@@ -75,7 +81,8 @@ public final class Group {
     }
 
     public static int[] childrenOf(int worker, int span) {
-        return IntStream.rangeClosed(worker * TREE_FANOUT + 1, Math.min(span - 1, (worker + 1) * TREE_FANOUT)).toArray();
+        return IntStream.rangeClosed(worker * TREE_FANOUT + 1, Math.min(span - 1, (worker + 1) * TREE_FANOUT))
+                .toArray();
     }
 
     /** Whether a worker is {@code root} or lies below it in the tree. */
@@ -97,7 +104,8 @@ public final class Group {
 
     /** Returns the nodes that may keep copies of a node's files: on other machines, if there are any. */
     public List<Peer> copyTargets(Peer node) {
-        List<Peer> others = new ArrayList<>(plan.members().stream().map(Assignment.Member::peer).toList());
+        List<Peer> others = new ArrayList<>(
+                plan.members().stream().map(Assignment.Member::peer).toList());
         Collections.rotate(others, -others.indexOf(node));
         others.addAll(plan.spares());
         others.removeIf(peer -> peer.name().equals(node.name()));

@@ -1,6 +1,5 @@
 package org.reachline.explore.group;
 
-
 /**
  * The sizes that shape a run. A simulation shrinks them, so that small models take every path.
  *

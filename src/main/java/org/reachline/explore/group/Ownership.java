@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.reachline.explore.message.Layout;
 import org.reachline.explore.table.Shape;
+
 /** Finds a state's owner: a hash of its lowest bits picks one of many partitions, and a table gives its owner. Immutable. */
 public final class Ownership {
     private static final int PARTITIONS_PER_OWNER = 64;
@@ -22,7 +23,8 @@ public final class Ownership {
         long before = 0;
         for (int owner = 0; owner < layout.owners(); owner++) {
             long after = before + layout.weights()[owner];
-            Arrays.fill(owners, (int) (before * owners.length / total), (int) (after * owners.length / total), (short) owner);
+            Arrays.fill(owners, (int) (before * owners.length / total), (int) (after * owners.length / total), (short)
+                    owner);
             before = after;
         }
     }

@@ -3,6 +3,7 @@ package org.reachline.explore.group;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.transport.Peer;
+
 /** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */
 public interface RunFiles {
     /** Writes a file on this node, without syncing it. Fails with {@link NoVerdictException} if the disk is full. */

@@ -1,9 +1,7 @@
 package org.reachline.explore.group;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
-import  java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
@@ -12,6 +10,7 @@ import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
+
 /** What the actors of one attempt on one node share: the group, the task's graph and the way to each other. Thread-safe. */
 public final class Session {
     private final Environment environment;
@@ -24,8 +23,8 @@ public final class Session {
     private byte[] encoding = {};
 
     /** Messages for actors on this node go to {@code neighbours}. */
-public Session(Environment environment, String run, Plan plan, Consumer<Envelope> neighbours) {
-this.neighbours = neighbours;
+    public Session(Environment environment, String run, Plan plan, Consumer<Envelope> neighbours) {
+        this.neighbours = neighbours;
         this.environment = environment;
         this.run = run;
         this.group = new Group(plan);
@@ -46,8 +45,6 @@ this.neighbours = neighbours;
     public RunFiles files() {
         return environment.files(run);
     }
-
-    
 
     public synchronized Task task() {
         if (task == null) {
@@ -83,6 +80,9 @@ this.neighbours = neighbours;
             neighbours.accept(envelope);
             return 0;
         }
-        return environment.send(node, envelope, cause -> sender.post(new Message.Failure(null, "cannot reach " + node.name() + ": " + cause)));
+        return environment.send(
+                node,
+                envelope,
+                cause -> sender.post(new Message.Failure(null, "cannot reach " + node.name() + ": " + cause)));
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Slice;
+
 /** Reads through a worker's segments in order, loading a little ahead. Used by that worker's thread. */
 public final class Cursor {
     private static final int SEGMENTS_IN_MEMORY = 2;
@@ -40,7 +41,9 @@ public final class Cursor {
     public @Nullable Readable peek() {
         Stretch first = ahead.peek();
         Segment content = first == null ? null : first.segment.content;
-        return first == null || content == null ? null : new Readable(new Slice(first.segment.number, first.from, first.to), content);
+        return first == null || content == null
+                ? null
+                : new Readable(new Slice(first.segment.number, first.from, first.to), content);
     }
 
     /** Moves past the states before this index in the segment that {@link #peek} gave. */
@@ -62,7 +65,9 @@ public final class Cursor {
     }
 
     List<Note.Unexpanded> unread() {
-        return ahead.stream().map(stretch -> new Note.Unexpanded(stretch.segment.number, stretch.from)).toList();
+        return ahead.stream()
+                .map(stretch -> new Note.Unexpanded(stretch.segment.number, stretch.from))
+                .toList();
     }
 
     private void pinAhead() {

@@ -2,6 +2,7 @@ package org.reachline.explore.log;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A segment that one worker answers for, wherever its states are at the moment. Used by that worker's thread. */
 final class KeptSegment {
     final long number;
@@ -9,7 +10,8 @@ final class KeptSegment {
     int count;
 
     /** Null while the states are only in files. */
-    @Nullable Segment content;
+    @Nullable
+    Segment content;
 
     /** Whether this node has the file. */
     boolean written;

@@ -9,6 +9,7 @@ import java.util.List;
 import org.reachline.explore.message.Slice;
 import org.reachline.explore.table.Packing;
 import org.reachline.explore.table.Shape;
+
 /**
  * A stretch of a log: states, and for each run of them the slice that holds their parents. It only grows, so a reader
  * may keep {@link #states()} while more is appended. One thread uses it at a time.
@@ -56,10 +57,14 @@ public final class Segment {
     }
 
     byte[] toBytes() {
-        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + runs.size() * RUN_BYTES + count * shape.bytes() + Packing.PADDING_BYTES);
+        ByteBuffer bytes = ByteBuffer.allocate(
+                HEADER_BYTES + runs.size() * RUN_BYTES + count * shape.bytes() + Packing.PADDING_BYTES);
         bytes.putInt(count).putInt(runs.size());
         for (Run run : runs) {
-            bytes.putInt(run.first()).putLong(run.parents().segment()).putInt(run.parents().from()).putInt(run.parents().to());
+            bytes.putInt(run.first())
+                    .putLong(run.parents().segment())
+                    .putInt(run.parents().from())
+                    .putInt(run.parents().to());
         }
         Packing.write(shape, states, count, bytes.array(), bytes.position());
         return bytes.array();

@@ -1,6 +1,7 @@
 package org.reachline.explore.log;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.reachline.explore.message.StoredSegment;
 import org.reachline.explore.table.Shape;
 import org.reachline.task.NoVerdictException;
 import org.reachline.transport.Peer;
+
 /** Moves one worker's segments between memory, its disk and other nodes. Used by that worker's thread. */
 final class SegmentFiles {
     private static final int MAX_WRITES = 4;
@@ -32,14 +34,14 @@ final class SegmentFiles {
     private int writes;
     private boolean securing;
     private long nextSecureNanos;
-    
 
     SegmentFiles(Session session, Actor worker, Shape shape, Consumer<Note> notes) {
         this.session = session;
         this.worker = worker;
         this.shape = shape;
         this.notes = notes;
-        copyTargets = new ArrayList<>(session.group().copyTargets(session.environment().self()));
+        copyTargets = new ArrayList<>(
+                session.group().copyTargets(session.environment().self()));
         nextSecureNanos = session.environment().nanoTime();
     }
 
@@ -50,22 +52,31 @@ final class SegmentFiles {
 
     void write(KeptSegment segment) {
         writes++;
-        worker.await(session.files().write(segment.fileName(), requireNonNull(segment.content).toBytes()), _ -> {
-            writes--;
-            segment.written = true;
-            segment.evictIfIdle();
-        }, error -> worker.post(Message.Failure.of(error)));
+        worker.await(
+                session.files()
+                        .write(
+                                segment.fileName(),
+                                requireNonNull(segment.content).toBytes()),
+                _ -> {
+                    writes--;
+                    segment.written = true;
+                    segment.evictIfIdle();
+                },
+                error -> worker.post(Message.Failure.of(error)));
     }
 
     /** Starts reading a segment, unless it is in memory or on its way. */
     void load(KeptSegment segment) {
         if (segment.content == null && !segment.loading) {
             segment.loading = true;
-            worker.await(read(segment).thenApply(bytes -> Segment.fromBytes(shape, bytes)), content -> {
-                segment.loading = false;
-                segment.content = content;
-                segment.evictIfIdle();
-            }, _ -> notes.accept(new Note.Lost(segment.number)));
+            worker.await(
+                    read(segment).thenApply(bytes -> Segment.fromBytes(shape, bytes)),
+                    content -> {
+                        segment.loading = false;
+                        segment.content = content;
+                        segment.evictIfIdle();
+                    },
+                    _ -> notes.accept(new Note.Lost(segment.number)));
         }
     }
 
@@ -81,37 +92,47 @@ final class SegmentFiles {
     /** Secures the queued segments one at a time, each as soon as it is written. */
     void advance() {
         KeptSegment segment = toSecure.peek();
-        if (segment == null || securing  || (!segment.written && segment.holders.isEmpty()) || session.environment().nanoTime() - nextSecureNanos < 0) {
+        if (segment == null
+                || securing
+                || (!segment.written && segment.holders.isEmpty())
+                || session.environment().nanoTime() - nextSecureNanos < 0) {
             return;
         }
         securing = true;
         if (segment.written) {
             copy(segment);
         } else {
-            worker.await(read(segment).thenCompose(bytes -> session.files().write(segment.fileName(), bytes)), _ -> {
-                segment.written = true;
-                copy(segment);
-            }, _ -> notes.accept(new Note.Lost(segment.number)));
+            worker.await(
+                    read(segment).thenCompose(bytes -> session.files().write(segment.fileName(), bytes)),
+                    _ -> {
+                        segment.written = true;
+                        copy(segment);
+                    },
+                    _ -> notes.accept(new Note.Lost(segment.number)));
         }
     }
 
     private void copy(KeptSegment segment) {
         // Copies go to several nodes in turn, so that several share the work of a lost one.
         Collections.rotate(copyTargets, 1);
-        worker.await(session.files().secure(segment.fileName(), List.copyOf(copyTargets)), holders -> {
-            toSecure.remove();
-            securing = false;
-            segment.holders = holders.stream().map(Peer::name).toList();
-            notes.accept(new Note.Secured(new StoredSegment(segment.number, segment.attempt, segment.count, segment.holders)));
-        }, error -> {
-            if (error instanceof NoVerdictException) {
-                worker.post(Message.Failure.of(error));
-            } else if (error instanceof UncheckedIOException) {
-                notes.accept(new Note.Lost(segment.number));
-            } else {
-                securing = false;
-                nextSecureNanos = session.environment().nanoTime() + RETRY_NANOS;
-            }
-        });
+        worker.await(
+                session.files().secure(segment.fileName(), List.copyOf(copyTargets)),
+                holders -> {
+                    toSecure.remove();
+                    securing = false;
+                    segment.holders = holders.stream().map(Peer::name).toList();
+                    notes.accept(new Note.Secured(
+                            new StoredSegment(segment.number, segment.attempt, segment.count, segment.holders)));
+                },
+                error -> {
+                    if (error instanceof NoVerdictException) {
+                        worker.post(Message.Failure.of(error));
+                    } else if (error instanceof UncheckedIOException) {
+                        notes.accept(new Note.Lost(segment.number));
+                    } else {
+                        securing = false;
+                        nextSecureNanos = session.environment().nanoTime() + RETRY_NANOS;
+                    }
+                });
     }
 }

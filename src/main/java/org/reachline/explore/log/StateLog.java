@@ -1,6 +1,7 @@
 package org.reachline.explore.log;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,12 +12,12 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.Group;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Slice;
 import org.reachline.explore.message.StoredSegment;
 import org.reachline.explore.table.Shape;
+
 /**
  * The segments that one worker keeps: those it wrote, and those it adopted from a checkpoint. Every state of a run is
  * in exactly one log, once. Only a few segments are in memory at a time. Used by that worker's thread.
@@ -90,7 +91,7 @@ public final class StateLog {
         segments.put(segment.number, segment);
         frontier.add(segment, expanded, segment.count);
         if (!stored.holders().stream().allMatch(session.group()::wasUp)) {
-// One of its copies may be gone, so the next checkpoint makes new ones.
+            // One of its copies may be gone, so the next checkpoint makes new ones.
             sealedSinceCut.add(segment);
         }
     }
@@ -152,12 +153,21 @@ public final class StateLog {
 
     /** Returns up to this many states, evenly spaced over the largest segment in memory. */
     public long[] sample(int wanted) {
-        Segment source = segments.values().stream().map(segment -> segment.content).filter(Objects::nonNull).max(Comparator.comparingInt(Segment::count)).orElseGet(() -> new Segment(shape, 0));
+        Segment source = segments.values().stream()
+                .map(segment -> segment.content)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingInt(Segment::count))
+                .orElseGet(() -> new Segment(shape, 0));
         int words = shape.words();
         int count = Math.min(wanted, source.count());
         long[] sample = new long[count * words];
         for (int index = 0; index < count; index++) {
-            System.arraycopy(source.states(), (int) ((long) index * source.count() / count) * words, sample, index * words, words);
+            System.arraycopy(
+                    source.states(),
+                    (int) ((long) index * source.count() / count) * words,
+                    sample,
+                    index * words,
+                    words);
         }
         return sample;
     }

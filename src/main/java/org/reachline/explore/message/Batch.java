@@ -1,6 +1,5 @@
 package org.reachline.explore.message;
 
-
 import com.fasterxml.jackson.annotation.JsonFormat;
 
 /**

@@ -1,6 +1,5 @@
 package org.reachline.explore.message;
 
-
 /**
  * The counters of a subtree. All but {@code frontier} and {@code bytesSent} start at 0 with each layout.
  *
@@ -11,11 +10,27 @@ package org.reachline.explore.message;
  * @param unrestored logged states not yet sent to their owners under this layout
  * @param busiestNanos the longest time that one worker was busy
  */
-public record Counts(long sent, long received, long visited, long frontier, long unrestored, long bytesSent, long busyNanos, long busiestNanos) {
+public record Counts(
+        long sent,
+        long received,
+        long visited,
+        long frontier,
+        long unrestored,
+        long bytesSent,
+        long busyNanos,
+        long busiestNanos) {
     public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0);
 
     public Counts plus(Counts other) {
-        return new Counts(sent + other.sent, received + other.received, visited + other.visited, frontier + other.frontier, unrestored + other.unrestored, bytesSent + other.bytesSent, busyNanos + other.busyNanos, Math.max(busiestNanos, other.busiestNanos));
+        return new Counts(
+                sent + other.sent,
+                received + other.received,
+                visited + other.visited,
+                frontier + other.frontier,
+                unrestored + other.unrestored,
+                bytesSent + other.bytesSent,
+                busyNanos + other.busyNanos,
+                Math.max(busiestNanos, other.busiestNanos));
     }
 
     /** Whether no batch is in flight. This is sound only if each worker had stopped sending when it counted. */

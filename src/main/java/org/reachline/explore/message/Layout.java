@@ -1,6 +1,5 @@
 package org.reachline.explore.message;
 
-
 /**
  * Who owns which states during one epoch of an attempt.
  *

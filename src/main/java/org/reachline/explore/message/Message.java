@@ -9,6 +9,7 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.graph.Tally;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
+
 /** Bundles travel over the grid; everything else follows the tree. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message {
@@ -18,7 +19,10 @@ public sealed interface Message {
     /** A subtree's answer to the wave under way. The tallies are empty before the first layout. */
     record Report(Counts counts, List<Tally> tallies, List<Note> notes) implements Message {
         public Report plus(Report other) {
-            return new Report(counts.plus(other.counts), sum(tallies, other.tallies), Stream.concat(notes.stream(), other.notes.stream()).toList());
+            return new Report(
+                    counts.plus(other.counts),
+                    sum(tallies, other.tallies),
+                    Stream.concat(notes.stream(), other.notes.stream()).toList());
         }
 
         /** Adds two lists of tallies, of which either may be empty. */
@@ -26,7 +30,9 @@ public sealed interface Message {
             if (left.isEmpty() || right.isEmpty()) {
                 return left.isEmpty() ? right : left;
             }
-            return IntStream.range(0, left.size()).mapToObj(index -> left.get(index).plus(right.get(index))).toList();
+            return IntStream.range(0, left.size())
+                    .mapToObj(index -> left.get(index).plus(right.get(index)))
+                    .toList();
         }
 
         public <T extends Note> List<T> notesOf(Class<T> kind) {
@@ -51,9 +57,10 @@ public sealed interface Message {
         public static Failure of(Throwable cause) {
             return switch (cause) {
                 case NoVerdictException known -> new Failure(known.reason(), String.valueOf(known.getMessage()));
-                case OutOfMemoryError full -> new Failure(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + full.getMessage());
+                case OutOfMemoryError full ->
+                    new Failure(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + full.getMessage());
                 case InterruptedAttemptException known -> new Failure(null, String.valueOf(known.getMessage()));
-                default -> new Failure(null, cause.toString());
+                default -> new Failure(null, "internal error: " + cause);
             };
         }
 

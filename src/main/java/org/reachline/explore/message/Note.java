@@ -3,6 +3,7 @@ package org.reachline.explore.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
+
 /** Something that one worker tells the coordinator once, in its next report. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Note {

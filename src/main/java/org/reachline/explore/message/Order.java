@@ -1,8 +1,9 @@
 package org.reachline.explore.message;
 
-import org.reachline.transport.Peer;
-import  com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.reachline.transport.Peer;
+
 /** What a wave tells each worker to do before it reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Order {
@@ -15,7 +16,8 @@ public sealed interface Order {
      * @param holders the nodes that the segments name
      * @param newcomersOnly whether workers that have an encoding carry on as they are
      */
-    record Reset(byte[] encoding, List<Adoption> adoptions, List<Peer> holders, boolean newcomersOnly) implements Order {}
+    record Reset(byte[] encoding, List<Adoption> adoptions, List<Peer> holders, boolean newcomersOnly)
+            implements Order {}
 
     /** Empties the visited sets and takes on new owners. Restoring follows. */
     record Arrange(Layout layout) implements Order {}

@@ -3,6 +3,7 @@ package org.reachline.explore.message;
 import java.util.List;
 import org.reachline.explore.Assignment;
 import org.reachline.transport.Peer;
+
 /**
  * The fixed facts of an attempt. Workers are numbered through the members' threads in order.
  *

@@ -1,6 +1,5 @@
 package org.reachline.explore.message;
 
-
 import com.fasterxml.jackson.annotation.JsonFormat;
 
 /** The states of a log segment from one index up to another. */

@@ -1,7 +1,7 @@
 package org.reachline.explore.message;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
 
 /** A segment, the attempt that wrote it, and the names of the nodes on which it is synced. */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)

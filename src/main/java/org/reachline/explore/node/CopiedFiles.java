@@ -11,6 +11,7 @@ import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
+
 /** A run's files on this node's disk and, through the transport, on other nodes' disks. Thread-safe. */
 final class CopiedFiles implements RunFiles {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -56,13 +57,23 @@ final class CopiedFiles implements RunFiles {
         if (candidates.isEmpty()) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
-        return synced.thenApplyAsync(_ -> folders.read(run, name), disk).thenCompose(content -> firstOf(candidates, peer -> call(peer, Operation.KEEP, name, content).thenApply(_ -> List.of(transport.self(), peer))));
+        return synced.thenApplyAsync(_ -> folders.read(run, name), disk)
+                .thenCompose(content -> firstOf(
+                        candidates,
+                        peer -> call(peer, Operation.KEEP, name, content)
+                                .thenApply(_ -> List.of(transport.self(), peer))));
     }
 
     @Override
     public CompletableFuture<byte[]> read(String name, List<Peer> holders) {
-        List<Peer> sources = Stream.concat(Stream.of(transport.self()), holders.stream()).distinct().toList();
-        return firstOf(sources, peer -> isSelf(peer) ? CompletableFuture.supplyAsync(() -> folders.read(run, name), disk) : call(peer, Operation.READ, name, NOTHING));
+        List<Peer> sources = Stream.concat(Stream.of(transport.self()), holders.stream())
+                .distinct()
+                .toList();
+        return firstOf(
+                sources,
+                peer -> isSelf(peer)
+                        ? CompletableFuture.supplyAsync(() -> folders.read(run, name), disk)
+                        : call(peer, Operation.READ, name, NOTHING));
     }
 
     @Override
@@ -83,14 +94,20 @@ final class CopiedFiles implements RunFiles {
 
     private static <T> CompletableFuture<T> firstOf(List<Peer> peers, Function<Peer, CompletableFuture<T>> attempt) {
         CompletableFuture<T> first = attempt.apply(peers.getFirst());
-        return peers.size() == 1 ? first : first.exceptionallyCompose(_ -> firstOf(peers.subList(1, peers.size()), attempt));
+        return peers.size() == 1
+                ? first
+                : first.exceptionallyCompose(_ -> firstOf(peers.subList(1, peers.size()), attempt));
     }
 
     private CompletableFuture<byte[]> call(Peer peer, Operation operation, String name, byte[] content) {
         return transport.call(peer, Topic.SEGMENTS, Cbor.write(new Request(operation, run, name, content)), TIMEOUT);
     }
 
-    enum Operation { KEEP, READ, DELETE }
+    enum Operation {
+        KEEP,
+        READ,
+        DELETE
+    }
 
     record Request(Operation operation, String run, String name, byte[] content) {}
 }

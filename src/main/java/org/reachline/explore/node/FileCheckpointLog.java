@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.store.Cbor;
 import org.reachline.store.DurableFiles;
+
 /** The checkpoint log of a local check: one file, which also holds the task so that no other can resume from it. */
 final class FileCheckpointLog implements CheckpointLog {
     private static final int VERSION = 1;

@@ -19,6 +19,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Plan;
 import org.reachline.explore.worker.Worker;
+
 /**
  * Keeps the actors of the attempts on one node, and fences them: a message reaches only the attempt that it names, a
  * later attempt ends the earlier ones, and an attempt that has ended here never starts again. Thread-safe.

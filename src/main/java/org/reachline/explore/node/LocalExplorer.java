@@ -1,14 +1,18 @@
 package org.reachline.explore.node;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,9 +29,6 @@ import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.task.Work;
 import org.slf4j.LoggerFactory;
-import java.nio.channels.OverlappingFileLockException;
-import java.time.Instant;
-import java.util.HexFormat;
 
 /**
  * Explores on this machine's threads. A run is named after its task, so a check that was killed resumes when the same
@@ -42,7 +43,8 @@ public final class LocalExplorer implements AutoCloseable {
     private @Nullable FileChannel locks;
     private long lastAttempt;
 
-    public LocalExplorer(Path folder, MemoryPool memory, Function<byte[], Task> decode, Function<Task, StateGraphs> graphs) {
+    public LocalExplorer(
+            Path folder, MemoryPool memory, Function<byte[], Task> decode, Function<Task, StateGraphs> graphs) {
         this.folder = folder;
         folders = new RunFolders(folder);
         node = new NodeExplorer(new NoLinks(), folder, memory, decode, graphs);
@@ -53,9 +55,12 @@ public final class LocalExplorer implements AutoCloseable {
         FileLock lock = lockRunOf(task);
         String run = HexFormat.of().toHexDigits(lock.position());
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
-        Assignment assignment = new Assignment(run, lastAttempt, task, options, List.of(new Assignment.Member(NoLinks.SELF, threads)), List.of());
+        Assignment assignment = new Assignment(
+                run, lastAttempt, task, options, List.of(new Assignment.Member(NoLinks.SELF, threads)), List.of());
         Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
-        return new Local(exploration, exploration.outcome().thenApply(LocalExplorer::withOwnWork).whenComplete((_, _) -> discard(run, lock)));
+        return new Local(
+                exploration,
+                exploration.outcome().thenApply(LocalExplorer::withOwnWork).whenComplete((_, _) -> discard(run, lock)));
     }
 
     /** Leaves out of the work the states that an earlier check explored. */
@@ -82,7 +87,8 @@ public final class LocalExplorer implements AutoCloseable {
                 }
             }
         } catch (IOException e) {
-            throw new NoVerdictException(NoVerdictException.Reason.DISK_FULL, "cannot keep checkpoints in " + folder + ": " + e);
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.DISK_FULL, "cannot keep checkpoints in " + folder + ": " + e);
         }
     }
 
@@ -97,7 +103,9 @@ public final class LocalExplorer implements AutoCloseable {
     private void discardAbandoned() throws IOException {
         Instant oldest = Instant.now().minus(ABANDONED_AFTER);
         for (String run : folders.runs()) {
-            if (run.matches("0[0-9a-f]{15}") && Instant.ofEpochMilli(folders.folderOf(run).toFile().lastModified()).isBefore(oldest)) {
+            if (run.matches("0[0-9a-f]{15}")
+                    && Instant.ofEpochMilli(folders.folderOf(run).toFile().lastModified())
+                            .isBefore(oldest)) {
                 FileLock lock = tryLock(HexFormat.fromHexDigitsToLong(run));
                 if (lock != null) {
                     discard(run, lock);

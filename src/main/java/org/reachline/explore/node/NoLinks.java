@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
+
 /** The transport of a machine that explores alone. */
 final class NoLinks implements Transport {
     static final Peer SELF = new Peer("local", "", 0, "");

@@ -24,6 +24,7 @@ import org.reachline.task.Task;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
+
 /** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
 public final class NodeExplorer implements Explorer {
     private static final int DISK_THREADS = 8;
@@ -33,17 +34,25 @@ public final class NodeExplorer implements Explorer {
     private final MemoryPool memory;
     private final Function<byte[], Task> decode;
     private final Function<Task, StateGraphs> graphs;
-    private final ExecutorService disk = Executors.newFixedThreadPool(DISK_THREADS, Thread.ofPlatform().daemon().name("explore-disk-", 0).factory());
+    private final ExecutorService disk = Executors.newFixedThreadPool(
+            DISK_THREADS, Thread.ofPlatform().daemon().name("explore-disk-", 0).factory());
     private final Host host = new Host(new Node());
 
-    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, Function<byte[], Task> decode, Function<Task, StateGraphs> graphs) {
+    public NodeExplorer(
+            Transport transport,
+            Path folder,
+            MemoryPool memory,
+            Function<byte[], Task> decode,
+            Function<Task, StateGraphs> graphs) {
         this.transport = transport;
         this.memory = memory;
         this.decode = decode;
         this.graphs = graphs;
         folders = new RunFolders(folder);
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
-        transport.serve(Topic.SEGMENTS, payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), disk));
+        transport.serve(
+                Topic.SEGMENTS,
+                payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), disk));
     }
 
     @Override
@@ -123,7 +132,8 @@ public final class NodeExplorer implements Explorer {
 
         @Override
         public void spawn(String name, Actor actor, Runnable afterwards) {
-            Thread thread = Thread.ofPlatform().daemon().name("explore-" + name).unstarted(() -> drive(actor, afterwards));
+            Thread thread =
+                    Thread.ofPlatform().daemon().name("explore-" + name).unstarted(() -> drive(actor, afterwards));
             actor.wakeBy(() -> LockSupport.unpark(thread));
             thread.start();
         }

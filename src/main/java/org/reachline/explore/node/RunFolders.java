@@ -1,16 +1,21 @@
 package org.reachline.explore.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -18,10 +23,6 @@ import org.reachline.store.DurableFiles;
 import org.reachline.task.NoVerdictException;
 import org.reachline.transport.Transport;
 import org.slf4j.LoggerFactory;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 
 /**
  * The files of runs on this node's disk, a folder for each run. Thread-safe; calls block.
@@ -54,11 +55,18 @@ final class RunFolders {
 
     /** Writes a file without syncing it. A copy that is already there stays readable throughout. */
     void write(String run, String name, byte[] content) {
-        ByteBuffer[] parts = {ByteBuffer.allocate(HEADER_BYTES).putInt(VERSION).putInt(checksum(run, name, content)).flip(), ByteBuffer.wrap(content)};
+        ByteBuffer[] parts = {
+            ByteBuffer.allocate(HEADER_BYTES)
+                    .putInt(VERSION)
+                    .putInt(checksum(run, name, content))
+                    .flip(),
+            ByteBuffer.wrap(content)
+        };
         try {
             Files.createDirectories(folderOf(run));
             // Writing the same bytes over a file, unlike truncating it first, cannot harm a synced copy.
-            try (FileChannel file = FileChannel.open(pathOf(run, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (FileChannel file =
+                    FileChannel.open(pathOf(run, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 while (parts[0].hasRemaining() || parts[1].hasRemaining()) {
                     file.write(parts);
                 }
@@ -80,14 +88,19 @@ final class RunFolders {
     }
 
     private static RuntimeException diskFull(IOException cause) {
-        return cause instanceof NoSuchFileException ? new UncheckedIOException(cause) : new NoVerdictException(NoVerdictException.Reason.DISK_FULL, "the disk is full or cannot be written: " + cause.getMessage());
+        return cause instanceof NoSuchFileException
+                ? new UncheckedIOException(cause)
+                : new NoVerdictException(
+                        NoVerdictException.Reason.DISK_FULL,
+                        "the disk is full or cannot be written: " + cause.getMessage());
     }
 
     /** Throws {@link UncheckedIOException} if the file is missing or damaged. */
     byte[] read(String run, String name) {
         try (FileChannel file = FileChannel.open(pathOf(run, name))) {
             ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-            ByteBuffer content = ByteBuffer.allocate(Math.clamp(file.size() - HEADER_BYTES, 0, Transport.MAX_PAYLOAD_BYTES));
+            ByteBuffer content =
+                    ByteBuffer.allocate(Math.clamp(file.size() - HEADER_BYTES, 0, Transport.MAX_PAYLOAD_BYTES));
             ByteBuffer[] parts = {header, content};
             long read;
             do {
@@ -119,7 +132,10 @@ final class RunFolders {
 
     Set<String> runs() {
         try (Stream<Path> folders = Files.list(root)) {
-            return folders.filter(Files::isDirectory).map(folder -> folder.getFileName().toString()).filter(NAME.asMatchPredicate()).collect(Collectors.toSet());
+            return folders.filter(Files::isDirectory)
+                    .map(folder -> folder.getFileName().toString())
+                    .filter(NAME.asMatchPredicate())
+                    .collect(Collectors.toSet());
         } catch (IOException _) {
             return Set.of();
         }

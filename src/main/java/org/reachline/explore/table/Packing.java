@@ -3,6 +3,7 @@ package org.reachline.explore.table;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+
 /** Writes packed states as their significant bytes only, and reads them back. */
 public final class Packing {
     /** A buffer has this many bytes after its last state, since states are moved a word at a time. */

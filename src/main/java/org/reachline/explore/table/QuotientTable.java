@@ -1,8 +1,10 @@
 package org.reachline.explore.table;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.lang.foreign.Arena;
 import org.reachline.task.MemoryPool;
+
 /**
  * An exact set of well-mixed keys that stores only the bits that a key's slot does not imply. Used by one thread.
  *

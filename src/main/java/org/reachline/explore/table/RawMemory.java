@@ -3,6 +3,7 @@ package org.reachline.explore.table;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+
 /** Unchecked little-endian access to native memory. Callers keep their addresses inside what they allocated. */
 final class RawMemory {
     // A constant segment lets the compiler drop the bounds and liveness checks from each probe.

@@ -2,6 +2,7 @@ package org.reachline.explore.table;
 
 import java.util.Arrays;
 import org.reachline.graph.StateGraph;
+
 /** The widths of a packed state, as {@link StateGraph} lays it out. */
 public record Shape(int stateBits, int hintBits) {
     public static Shape of(StateGraph graph) {
@@ -20,6 +21,7 @@ public record Shape(int stateBits, int hintBits) {
     /** Whether two packed states, given by their first word's offset, differ in their hints at most. */
     public boolean same(long[] left, int leftOffset, long[] right, int rightOffset) {
         return (left[leftOffset] ^ right[rightOffset]) >>> hintBits == 0
-                && Arrays.equals(left, leftOffset + 1, leftOffset + words(), right, rightOffset + 1, rightOffset + words());
+                && Arrays.equals(
+                        left, leftOffset + 1, leftOffset + words(), right, rightOffset + 1, rightOffset + words());
     }
 }

@@ -1,10 +1,9 @@
 package org.reachline.explore.table;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.reachline.task.MemoryPool;
+
 /**
  * The states that one owner has seen, without their hints. Used by the thread that made it.
  *
@@ -20,7 +19,6 @@ public final class VisitedSet implements AutoCloseable {
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xBF58476D1CE4E5B9L;
 
-    
     private final QuotientTable[] tables = new QuotientTable[TABLES];
     private final long[] keys = new long[BLOCK_STATES];
     private final long[] homes = new long[BLOCK_STATES];

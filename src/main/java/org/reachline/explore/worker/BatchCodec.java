@@ -1,10 +1,10 @@
 package org.reachline.explore.worker;
 
+import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.reachline.explore.table.Packing;
 import org.reachline.explore.table.Shape;
-import com.github.luben.zstd.Zstd;
 
 /** Turns the states of a batch into bytes and back. Used by one thread. */
 final class BatchCodec {
@@ -30,7 +30,8 @@ final class BatchCodec {
         byte[] planes = new byte[count * shape.bytes()];
         for (int plane = 0; plane < shape.bytes(); plane++) {
             for (int state = 0; state < count; state++) {
-                planes[plane * count + state] = (byte) (states[state * words + plane / Long.BYTES] >>> plane * Byte.SIZE);
+                planes[plane * count + state] =
+                        (byte) (states[state * words + plane / Long.BYTES] >>> plane * Byte.SIZE);
             }
         }
         byte[] packed = Zstd.compress(planes, LEVEL);
@@ -47,7 +48,8 @@ final class BatchCodec {
         Arrays.fill(states, 0, count * words, 0);
         for (int plane = 0; plane < shape.bytes(); plane++) {
             for (int state = 0; state < count; state++) {
-                states[state * words + plane / Long.BYTES] |= (planes[plane * count + state] & 0xFFL) << plane * Byte.SIZE;
+                states[state * words + plane / Long.BYTES] |=
+                        (planes[plane * count + state] & 0xFFL) << plane * Byte.SIZE;
             }
         }
     }

@@ -17,6 +17,7 @@ import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Slice;
 import org.reachline.explore.table.Shape;
+
 /**
  * One worker's batches under one layout: flow control, relaying and the counts that show when none is in flight. Used by
  * that worker's thread.
@@ -53,7 +54,12 @@ final class Exchange {
         Limits limits = session.environment().limits();
         int windowWords = Math.max(MIN_WINDOW_BATCHES * limits.batchWords(), limits.windowWords() / layout.owners());
         windowStates = Math.max(2, windowWords / shape.words());
-        long links = IntStream.range(0, layout.owners()).filter(owner -> owner != self).map(owner -> session.group().nextHop(self, owner)).distinct().filter(hop -> !session.isLocal(hop)).count();
+        long links = IntStream.range(0, layout.owners())
+                .filter(owner -> owner != self)
+                .map(owner -> session.group().nextHop(self, owner))
+                .distinct()
+                .filter(hop -> !session.isLocal(hop))
+                .count();
         lingerNanos = links * LINGER_NANOS_PER_LINK;
         int workers = session.group().workers();
         sent = new long[workers];
@@ -89,7 +95,8 @@ final class Exchange {
     }
 
     private void route(Batch batch) {
-        outgoing.computeIfAbsent(session.group().nextHop(self, batch.to()), _ -> new ArrayList<>()).add(batch);
+        outgoing.computeIfAbsent(session.group().nextHop(self, batch.to()), _ -> new ArrayList<>())
+                .add(batch);
     }
 
     /** Queues the batches for this worker and relays the others. A bundle of an abandoned layout is dropped. */
@@ -110,7 +117,8 @@ final class Exchange {
     }
 
     /** Returns the oldest waiting batch, which counts as received, or null. */
-    @Nullable Batch take() {
+    @Nullable
+    Batch take() {
         Batch batch = incoming.poll();
         if (batch != null) {
             received[batch.from()] += batch.count();

@@ -13,6 +13,7 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Slice;
 import org.reachline.explore.table.VisitedSet;
 import org.reachline.graph.StateBuffer;
+
 /**
  * One worker's part of the states under one layout, and the path of each state through it: expanded from the log, sorted
  * by owner, sent, looked up in its owner's visited set and, if new, logged. Used by that worker's thread.
@@ -56,7 +57,15 @@ final class Owner implements AutoCloseable {
 
     Counts counts(long bytesSent) {
         StateLog log = search.log();
-        return new Counts(exchange.sent(), exchange.received(), visited.size(), log.frontier().remaining(), log.unrestored().remaining(), bytesSent, busyNanos, busyNanos);
+        return new Counts(
+                exchange.sent(),
+                exchange.received(),
+                visited.size(),
+                log.frontier().remaining(),
+                log.unrestored().remaining(),
+                bytesSent,
+                busyNanos,
+                busyNanos);
     }
 
     Note.Load load(int sampleStates) {
@@ -99,7 +108,10 @@ final class Owner implements AutoCloseable {
         boolean restoring = phase == Order.Phase.RESTORE;
         Cursor cursor = restoring ? search.log().unrestored() : search.log().frontier();
         Cursor.Readable next = cursor.peek();
-        if (next == null || search.log().congested() || !exchange.hasCredit() || (lingering && cursor.remaining() < batchWords)) {
+        if (next == null
+                || search.log().congested()
+                || !exchange.hasCredit()
+                || (lingering && cursor.remaining() < batchWords)) {
             return false;
         }
         Slice slice = next.slice();

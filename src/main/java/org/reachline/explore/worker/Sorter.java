@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.reachline.explore.group.Ownership;
 import org.reachline.explore.message.Layout;
 import org.reachline.explore.table.Shape;
+
 /** Sorts states into one buffer for each owner. Used by one thread. */
 final class Sorter {
     private final Ownership ownership;

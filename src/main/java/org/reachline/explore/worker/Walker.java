@@ -12,6 +12,7 @@ import org.reachline.explore.message.Slice;
 import org.reachline.explore.table.Shape;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
+
 /**
  * Walks back through one worker's log. No state has a parent pointer: its run names a slice, and expanding that slice
  * again finds the parent. Used by that worker's thread.

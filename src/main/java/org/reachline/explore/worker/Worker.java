@@ -1,6 +1,7 @@
 package org.reachline.explore.worker;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Slice;
 import org.reachline.graph.OutgrownException;
+
 /** A worker's side of the protocol: it obeys waves, reports for its subtree, and leaves when the attempt is over. */
 public final class Worker extends Actor {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -62,7 +64,11 @@ public final class Worker extends Actor {
         heardNanos = session.environment().nanoTime();
         children = Group.childrenOf(self, wave.span());
         for (int child : children) {
-            send(child, wave.order() instanceof Order.Reset reset ? new Message.Wave(wave.span(), forSubtree(reset, child)) : wave);
+            send(
+                    child,
+                    wave.order() instanceof Order.Reset reset
+                            ? new Message.Wave(wave.span(), forSubtree(reset, child))
+                            : wave);
         }
         switch (wave.order()) {
             case Order.Join _ -> {}
@@ -70,14 +76,24 @@ public final class Worker extends Actor {
             case Order.Arrange(Layout layout) -> arrange(layout);
             case Order.Poll(Order.Phase next) -> phase = next;
             case Order.Cut _ -> requireNonNull(search).log().cut();
-            case Order.Survey(int sampleStates) -> requireNonNull(search).note(requireNonNull(owner).load(sampleStates));
+            case Order.Survey(int sampleStates) ->
+                requireNonNull(search).note(requireNonNull(owner).load(sampleStates));
         }
         reportsDue = children.length + 1;
-        collect(new Message.Report(owner == null ? Counts.NONE : owner.counts(bytesSent), search == null || outgrown ? List.of() : search.tallies(), search == null ? List.of() : search.takeNotes()));
+        collect(new Message.Report(
+                owner == null ? Counts.NONE : owner.counts(bytesSent),
+                search == null || outgrown ? List.of() : search.tallies(),
+                search == null ? List.of() : search.takeNotes()));
     }
 
     private static Order.Reset forSubtree(Order.Reset reset, int root) {
-        return new Order.Reset(reset.encoding(), reset.adoptions().stream().filter(adoption -> Group.inSubtree(adoption.keeper(), root)).toList(), reset.holders(), reset.newcomersOnly());
+        return new Order.Reset(
+                reset.encoding(),
+                reset.adoptions().stream()
+                        .filter(adoption -> Group.inSubtree(adoption.keeper(), root))
+                        .toList(),
+                reset.holders(),
+                reset.newcomersOnly());
     }
 
     private void reset(Order.Reset reset) {
@@ -86,8 +102,12 @@ public final class Worker extends Actor {
         }
         dropOwner();
         outgrown = false;
-session.group().meet(reset.holders());
-        search = new Search(session, this, session.graph(reset.encoding()), () -> Slice.segmentOf(session.group().plan().generation(), self, segmentsOpened++));
+        session.group().meet(reset.holders());
+        search = new Search(
+                session,
+                this,
+                session.graph(reset.encoding()),
+                () -> Slice.segmentOf(session.group().plan().generation(), self, segmentsOpened++));
         for (Order.Adoption adoption : reset.adoptions()) {
             if (adoption.keeper() == self) {
                 search.log().adopt(adoption.segment(), adoption.expanded());
@@ -124,7 +144,9 @@ session.group().meet(reset.holders());
 
     private void walk(Message.Walk walk) {
         if (walk.keeper() != self) {
-            IntStream.of(children).filter(child -> Group.inSubtree(walk.keeper(), child)).forEach(child -> send(child, walk));
+            IntStream.of(children)
+                    .filter(child -> Group.inSubtree(walk.keeper(), child))
+                    .forEach(child -> send(child, walk));
         } else if (owner != null && owner.epoch() == walk.epoch()) {
             if (walker == null) {
                 walker = new Walker(requireNonNull(search));

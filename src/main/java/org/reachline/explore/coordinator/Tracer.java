@@ -1,7 +1,6 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.interpreter.Interpreter;
-import  static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,6 +11,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Slice;
 import org.reachline.graph.StateGraph;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;

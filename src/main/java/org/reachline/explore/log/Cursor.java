@@ -38,12 +38,12 @@ public final class Cursor {
     }
 
     /** Returns the next states to read, or null if there are none or they are still being loaded. */
-    public @Nullable Readable peek() {
+    public @Nullable Loaded peek() {
         Stretch first = ahead.peek();
         Segment content = first == null ? null : first.segment.content;
         return first == null || content == null
                 ? null
-                : new Readable(new Slice(first.segment.number, first.from, first.to), content);
+                : new Loaded(new Slice(first.segment.number, first.from, first.to), content);
     }
 
     /** Moves past the states before this index in the segment that {@link #peek} gave. */
@@ -90,7 +90,7 @@ public final class Cursor {
     }
 
     /** A slice, and the segment that holds it. */
-    public record Readable(Slice slice, Segment content) {}
+    public record Loaded(Slice slice, Segment content) {}
 
     private static final class Stretch {
         private final KeptSegment segment;

@@ -112,9 +112,9 @@ public final class VisitedSet implements AutoCloseable {
         }
         long used = -1L << (Long.SIZE - keyBits);
         long key = (states[offset] >>> hintBits << (Long.SIZE - keyBits) ^ tail) & used;
-        key = ((key ^ key >>> keyBits / 2) & used) * FIRST_MULTIPLIER;
-        key = ((key ^ key >>> keyBits / 2) & used) * SECOND_MULTIPLIER;
-        return ((key ^ key >>> keyBits / 2) & used) * FIRST_MULTIPLIER;
+        key = ((key ^ key >>> (keyBits / 2)) & used) * FIRST_MULTIPLIER;
+        key = ((key ^ key >>> (keyBits / 2)) & used) * SECOND_MULTIPLIER;
+        return ((key ^ key >>> (keyBits / 2)) & used) * FIRST_MULTIPLIER;
     }
 
     @Override

@@ -31,7 +31,7 @@ final class BatchCodec {
         for (int plane = 0; plane < shape.bytes(); plane++) {
             for (int state = 0; state < count; state++) {
                 planes[plane * count + state] =
-                        (byte) (states[state * words + plane / Long.BYTES] >>> plane * Byte.SIZE);
+                        (byte) (states[state * words + plane / Long.BYTES] >>> (plane * Byte.SIZE));
             }
         }
         byte[] packed = Zstd.compress(planes, LEVEL);
@@ -49,7 +49,7 @@ final class BatchCodec {
         for (int plane = 0; plane < shape.bytes(); plane++) {
             for (int state = 0; state < count; state++) {
                 states[state * words + plane / Long.BYTES] |=
-                        (planes[plane * count + state] & 0xFFL) << plane * Byte.SIZE;
+                        (planes[plane * count + state] & 0xFFL) << (plane * Byte.SIZE);
             }
         }
     }

@@ -107,7 +107,7 @@ final class Owner implements AutoCloseable {
     private boolean sendSlice(Order.Phase phase, boolean lingering) {
         boolean restoring = phase == Order.Phase.RESTORE;
         Cursor cursor = restoring ? search.log().unrestored() : search.log().frontier();
-        Cursor.Readable next = cursor.peek();
+        Cursor.Loaded next = cursor.peek();
         if (next == null
                 || search.log().congested()
                 || !exchange.hasCredit()

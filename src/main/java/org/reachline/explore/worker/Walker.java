@@ -45,17 +45,17 @@ final class Walker {
             return false;
         }
         search.log().seek(cursor, walk.from());
-        Cursor.Readable readable = cursor.peek();
-        if (readable == null) {
+        Cursor.Loaded loaded = cursor.peek();
+        if (loaded == null) {
             return false;
         }
         walks.remove();
-        long[] states = readable.content().states();
+        long[] states = loaded.content().states();
         int index = walk.successor().length == 0 ? walk.from().from() : parentOf(walk.successor(), states, walk.from());
         int words = search.shape().words();
         long[] state = Arrays.copyOfRange(states, index * words, (index + 1) * words);
         met.add(state);
-        Slice next = readable.content().parentsOf(index);
+        Slice next = loaded.content().parentsOf(index);
         if (search.log().keeps(next.segment()) && met.size() * words < MAX_REPLY_WORDS) {
             walks.push(new Message.Walk(walk.epoch(), walk.keeper(), walk.goal(), next, state));
         } else {

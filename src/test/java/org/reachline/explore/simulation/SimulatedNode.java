@@ -1,0 +1,159 @@
+package org.reachline.explore.simulation;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.Environment;
+import org.reachline.explore.group.Limits;
+import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.node.Host;
+import org.reachline.graph.StateGraphs;
+import org.reachline.store.Cbor;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.transport.Peer;
+import org.reachline.encoding.PackedGraphs;
+
+/** One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time. */
+final class SimulatedNode implements Environment {
+    private static final int STEP_MILLIS = 8;
+    private static final int NETWORK_MILLIS = 40;
+
+    final Host host = new Host(this);
+    final SimulatedDisk disk;
+    private final Simulation world;
+    private final Timeline timeline;
+    private final Peer self;
+    private final MemoryPool memory = new MemoryPool(1L << 30);
+    private long pausedUntilNanos;
+    private boolean crashed;
+
+    SimulatedNode(Simulation world, Peer self, SimulatedDisk disk) {
+        this.world = world;
+        this.self = self;
+        this.disk = disk;
+        timeline = world.timeline;
+    }
+
+    void pause(long nanos) {
+        pausedUntilNanos = timeline.nowNanos() + nanos;
+    }
+
+    /** Cuts the node off from its disk and the network for good. Its actors run on only to free their tables. */
+    void crash() {
+        crashed = true;
+        disk.loseUnsynced();
+        host.abortAll();
+    }
+
+    boolean crashed() {
+        return crashed;
+    }
+
+    /** Runs an action on this node after a delay, or after the pause that it then is in. */
+    void later(long delayNanos, Runnable action) {
+        timeline.after(delayNanos, () -> {
+            if (timeline.nowNanos() < pausedUntilNanos) {
+                later(pausedUntilNanos - timeline.nowNanos(), action);
+            } else {
+                action.run();
+            }
+        });
+    }
+
+    @Override
+    public Peer self() {
+        return self;
+    }
+
+    @Override
+    public long nanoTime() {
+        return timeline.nowNanos();
+    }
+
+    @Override
+    public int send(Peer to, Envelope envelope, Consumer<Throwable> onFailure) {
+        byte[] bytes = Cbor.write(envelope);
+        if (crashed) {
+            return 0;
+        }
+        if (!world.dropsMessage()) {
+            SimulatedNode receiver = world.node(to);
+            receiver.later(timeline.delayNanos(NETWORK_MILLIS), () -> {
+                if (!receiver.crashed) {
+                    receiver.host.deliver(Cbor.read(bytes, Envelope.class));
+                }
+            });
+        } else if (world.random.nextBoolean()) {
+            later(timeline.delayNanos(NETWORK_MILLIS), () -> onFailure.accept(new IOException("connection reset")));
+        }
+        return bytes.length;
+    }
+
+    @Override
+    public RunFiles files(String run) {
+        return new SimulatedFiles(world, this);
+    }
+
+    @Override
+    public MemoryPool memory() {
+        return memory;
+    }
+
+    @Override
+    public Limits limits() {
+        return world.limits;
+    }
+
+    @Override
+    public Task decode(byte[] task) {
+        return world.task;
+    }
+
+    @Override
+    public StateGraphs graphs(Task task) {
+        return world.graphs;
+    }
+
+    @Override
+    public void spawn(String name, Actor actor, Runnable afterwards) {
+        Driver driver = new Driver(actor, afterwards);
+        actor.wakeBy(() -> driver.stepAfter(0));
+        driver.stepAfter(0);
+    }
+
+    private final class Driver {
+        private final Actor actor;
+        private final Runnable afterwards;
+        private long dueNanos = Long.MAX_VALUE;
+        private boolean ended;
+
+        Driver(Actor actor, Runnable afterwards) {
+            this.actor = actor;
+            this.afterwards = afterwards;
+        }
+
+        void stepAfter(long restNanos) {
+            long wantedNanos = timeline.nowNanos() + restNanos;
+            if (!ended && wantedNanos < dueNanos) {
+                dueNanos = wantedNanos;
+                later(restNanos + timeline.delayNanos(STEP_MILLIS), () -> step(wantedNanos));
+            }
+        }
+
+        private void step(long wantedNanos) {
+            if (ended || wantedNanos != dueNanos) {
+                return;
+            }
+            dueNanos = Long.MAX_VALUE;
+            long restNanos = actor.doWork();
+            ended = restNanos == Actor.ENDED;
+            if (ended) {
+                afterwards.run();
+            } else {
+                stepAfter(restNanos);
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.Outcomes;
+import org.reachline.testing.RandomModels;
+
+/** {@code -Dsimulation.first=SEED -Dsimulation.seeds=N} replays a failure, or tries more seeds. */
+class SimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
+    private static final int GRID_NODES = 60;
+
+    @Test
+    void everyAnswerIsRightWhateverFails() {
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().mapToObj(SimulationTest::failureOf).flatMap(Optional::stream).toList();
+        assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 1; seed <= 5; seed++) {
+            Simulation first = simulate(seed);
+            Simulation second = simulate(seed);
+            assertThat(second.timeline.added()).isEqualTo(first.timeline.added());
+            assertThat(second.answers).isEqualTo(first.answers);
+        }
+    }
+
+    @Test
+    void someRunsResumeFromACheckpoint() {
+        assertThat(LongStream.range(0, 100).anyMatch(seed -> simulate(seed).answers.getFirst().work().resumedStates() > 0)).isTrue();
+    }
+
+    private static Simulation simulate(long seed) {
+        Simulation simulation = new Simulation(seed, RandomModels.task(seed), seed % 50 == 49 ? GRID_NODES : 1 + (int) (seed % 6));
+        simulation.run();
+        return simulation;
+    }
+
+    private static Optional<String> failureOf(long seed) {
+        try {
+            Simulation simulation = simulate(seed);
+            assertThat(simulation.breaches).as("breaches").isEmpty();
+            assertThat(simulation.answers).as("answers").isNotEmpty();
+            simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.task, answer));
+            return Optional.empty();
+        } catch (AssertionError | RuntimeException e) {
+            return Optional.of("seed " + seed + ": " + e);
+        }
+    }
+}

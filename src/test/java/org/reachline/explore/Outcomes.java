@@ -1,6 +1,7 @@
 package org.reachline.explore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
@@ -14,7 +15,11 @@ public final class Outcomes {
         Outcome expected = PlainExplorer.explore(task);
         assertThat(outcome.complete()).isTrue();
         assertThat(outcome.shares()).isEqualTo(expected.shares());
-        assertThat(outcome.witnesses().stream().map(Witness::goal)).containsExactlyInAnyOrderElementsOf(expected.witnesses().stream().map(Witness::goal).toList());
-        assertThat(outcome.witnesses()).allMatch(witness -> task.entries().contains(witness.entry()) && PlainExplorer.confirms(task.model(), witness));
+        assertThat(outcome.witnesses().stream().map(Witness::goal))
+                .containsExactlyInAnyOrderElementsOf(
+                        expected.witnesses().stream().map(Witness::goal).toList());
+        assertThat(outcome.witnesses())
+                .allMatch(witness ->
+                        task.entries().contains(witness.entry()) && PlainExplorer.confirms(task.model(), witness));
     }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+
 /** A node's files. A crash loses those that were not synced. */
 final class SimulatedDisk {
     private final SortedMap<String, byte[]> files = new TreeMap<>();

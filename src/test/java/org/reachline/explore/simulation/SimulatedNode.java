@@ -13,7 +13,6 @@ import org.reachline.store.Cbor;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
-import org.reachline.encoding.PackedGraphs;
 
 /** One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time. */
 final class SimulatedNode implements Environment {

@@ -1,6 +1,8 @@
 package org.reachline.explore.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.reachline.encoding.PackedGraphs;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -24,8 +27,6 @@ import org.reachline.task.CheckOptions;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.reachline.encoding.PackedGraphs;
 
 /**
  * Explores one task on simulated nodes while faults strike, with a careless scheduler that starts new attempts without
@@ -57,9 +58,12 @@ final class Simulation {
         random = new SplittableRandom(seed);
         timeline = new Timeline(random);
         graphs = new PackedGraphs(task, Store.NONE);
-        limits = new Limits(8 << random.nextInt(5), 2 << random.nextInt(4), 16 << random.nextInt(5), 1 << random.nextInt(4));
+        limits = new Limits(
+                8 << random.nextInt(5), 2 << random.nextInt(4), 16 << random.nextInt(5), 1 << random.nextInt(4));
         int machines = 1 + random.nextInt(nodeCount);
-        peers = IntStream.range(0, nodeCount).mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines)).toList();
+        peers = IntStream.range(0, nodeCount)
+                .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))
+                .toList();
         peers.forEach(peer -> boot(peer, new SimulatedDisk()));
         faultsLeft = random.nextInt(10);
         dropChance = random.nextInt(3) * 0.002;
@@ -131,15 +135,27 @@ final class Simulation {
         List<Peer> order = new ArrayList<>(peers);
         Collections.shuffle(order, random);
         int size = peers.size() - random.nextInt(Math.min(4, peers.size()));
-        List<Assignment.Member> members = order.subList(0, size).stream().map(peer -> new Assignment.Member(peer, 1 + random.nextInt(2))).toList();
-        CheckOptions options = new CheckOptions(false, CheckOptions.Method.EXPLORE, random.nextBoolean() ? size : 0, Long.MAX_VALUE, false, random.nextInt(400));
+        List<Assignment.Member> members = order.subList(0, size).stream()
+                .map(peer -> new Assignment.Member(peer, 1 + random.nextInt(2)))
+                .toList();
+        CheckOptions options = new CheckOptions(
+                false,
+                CheckOptions.Method.EXPLORE,
+                random.nextBoolean() ? size : 0,
+                Long.MAX_VALUE,
+                false,
+                random.nextInt(400));
         long number = ++attempt;
         SimulatedNode leader = node(order.getFirst());
-        current = leader.host.start(new Assignment(RUN, number, new byte[0], options, members, order.subList(size, order.size())), new Log(number));
+        current = leader.host.start(
+                new Assignment(RUN, number, new byte[0], options, members, order.subList(size, order.size())),
+                new Log(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);
-            } else if (!leader.crashed() && (!(error.getCause() instanceof InterruptedAttemptException) || error.getMessage().contains("internal error"))) {
+            } else if (!leader.crashed()
+                    && (!(error.getCause() instanceof InterruptedAttemptException)
+                            || error.getMessage().contains("internal error"))) {
                 breaches.add(error.toString());
             } else if (number == attempt) {
                 timeline.after(timeline.delayNanos(1000), this::startAttempt);
@@ -149,7 +165,8 @@ final class Simulation {
 
     /** Requires that a file has been synced on two machines, or on two nodes where there is one machine. */
     private void requireDurable(String file) {
-        List<Peer> holders = peers.stream().filter(peer -> node(peer).disk.everSynced(file)).toList();
+        List<Peer> holders =
+                peers.stream().filter(peer -> node(peer).disk.everSynced(file)).toList();
         if (holders.size() < Math.min(2, peers.size()) || machinesOf(holders) < Math.min(2, machinesOf(peers))) {
             breaches.add("a checkpoint was committed with " + file + " synced only on " + holders);
         }
@@ -179,16 +196,23 @@ final class Simulation {
             JsonNode content = Cbor.read(everWritten.get(manifest), JsonNode.class);
             long stored = 0;
             for (JsonNode segment : content.get("segments")) {
-                requireDurable("segment-" + segment.get(1).asLong() + "-" + Long.toHexString(segment.get(0).asLong()));
+                requireDurable("segment-" + segment.get(1).asLong() + "-"
+                        + Long.toHexString(segment.get(0).asLong()));
                 stored += segment.get(2).asLong();
             }
-            if (stored < content.get("tallies").valueStream().mapToLong(tally -> tally.get("states").asLong()).sum()) {
+            if (stored
+                    < content.get("tallies")
+                            .valueStream()
+                            .mapToLong(tally -> tally.get("states").asLong())
+                            .sum()) {
                 breaches.add("a checkpoint was committed without all the states that it counts");
             }
-            return CompletableFuture.runAsync(() -> {
-                checkState(number == attempt, "fenced");
-                committed.push(entry);
-            }, action -> timeline.after(timeline.delayNanos(50), action));
+            return CompletableFuture.runAsync(
+                    () -> {
+                        checkState(number == attempt, "fenced");
+                        committed.push(entry);
+                    },
+                    action -> timeline.after(timeline.delayNanos(50), action));
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -16,7 +17,11 @@ class SimulationTest {
 
     @Test
     void everyAnswerIsRightWhateverFails() {
-        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().mapToObj(SimulationTest::failureOf).flatMap(Optional::stream).toList();
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .mapToObj(SimulationTest::failureOf)
+                .flatMap(Optional::stream)
+                .toList();
         assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
     }
 
@@ -32,11 +37,15 @@ class SimulationTest {
 
     @Test
     void someRunsResumeFromACheckpoint() {
-        assertThat(LongStream.range(0, 100).anyMatch(seed -> simulate(seed).answers.getFirst().work().resumedStates() > 0)).isTrue();
+        assertThat(LongStream.range(0, 100)
+                        .anyMatch(
+                                seed -> simulate(seed).answers.getFirst().work().resumedStates() > 0))
+                .isTrue();
     }
 
     private static Simulation simulate(long seed) {
-        Simulation simulation = new Simulation(seed, RandomModels.task(seed), seed % 50 == 49 ? GRID_NODES : 1 + (int) (seed % 6));
+        Simulation simulation =
+                new Simulation(seed, RandomModels.task(seed), seed % 50 == 49 ? GRID_NODES : 1 + (int) (seed % 6));
         simulation.run();
         return simulation;
     }

@@ -5,9 +5,11 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+
 /** Simulated time: events run in order of their due time, and then in the order they were added. */
 final class Timeline {
-    private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::sequence));
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::sequence));
     private final SplittableRandom random;
     private long nowNanos;
     private long added;

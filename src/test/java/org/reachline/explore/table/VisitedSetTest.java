@@ -2,6 +2,7 @@ package org.reachline.explore.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
+
 class VisitedSetTest {
     @ParameterizedTest
     @CsvSource({"1,0", "9,3", "17,0", "24,4", "33,7", "56,8", "64,0", "60,5", "64,16", "100,0", "121,7", "300,9"})
@@ -30,8 +32,10 @@ class VisitedSetTest {
                 long[] batch = new long[count * shape.words()];
                 List<Long> expected = new ArrayList<>();
                 for (int index = 0; index < count; index++) {
-                    BitSet state = (BitSet) states.get(random.nextInt(states.size())).clone();
-                    random.ints(random.nextInt(3), hintBits, hintBits + stateBits).forEach(state::flip);
+                    BitSet state =
+                            (BitSet) states.get(random.nextInt(states.size())).clone();
+                    random.ints(random.nextInt(3), hintBits, hintBits + stateBits)
+                            .forEach(state::flip);
                     long[] packed = Arrays.copyOf(state.toLongArray(), shape.words());
                     packed[0] |= random.nextInt(1 << hintBits);
                     System.arraycopy(packed, 0, batch, index * shape.words(), shape.words());
@@ -41,7 +45,8 @@ class VisitedSetTest {
                     }
                 }
                 int kept = visited.keepNew(batch, count);
-                assertThat(Arrays.copyOf(batch, kept * shape.words())).isEqualTo(expected.stream().mapToLong(Long::longValue).toArray());
+                assertThat(Arrays.copyOf(batch, kept * shape.words()))
+                        .isEqualTo(expected.stream().mapToLong(Long::longValue).toArray());
             }
             assertThat(visited.size()).isEqualTo(seen.size());
         }
@@ -53,7 +58,9 @@ class VisitedSetTest {
         try (VisitedSet visited = new VisitedSet(new Shape(24, 0), new MemoryPool(1 << 28))) {
             for (int pass = 0; pass < 2; pass++) {
                 for (long first = 0; first < 1 << 24; first += 1 << 16) {
-                    assertThat(visited.keepNew(LongStream.range(first, first + (1 << 16)).toArray(), 1 << 16)).isEqualTo(pass == 0 ? 1 << 16 : 0);
+                    assertThat(visited.keepNew(
+                                    LongStream.range(first, first + (1 << 16)).toArray(), 1 << 16))
+                            .isEqualTo(pass == 0 ? 1 << 16 : 0);
                 }
             }
         }
@@ -63,7 +70,10 @@ class VisitedSetTest {
     void givesUpWhenThePoolIsEmptyAndReturnsItsMemory() {
         MemoryPool memory = new MemoryPool(1 << 18);
         try (VisitedSet visited = new VisitedSet(new Shape(60, 0), memory)) {
-            assertThatThrownBy(() -> visited.keepNew(LongStream.range(0, 100_000).toArray(), 100_000)).isInstanceOf(NoVerdictException.class).hasMessageContaining("out of memory");
+            assertThatThrownBy(
+                            () -> visited.keepNew(LongStream.range(0, 100_000).toArray(), 100_000))
+                    .isInstanceOf(NoVerdictException.class)
+                    .hasMessageContaining("out of memory");
         }
         assertThat(memory.usedBytes()).isZero();
     }

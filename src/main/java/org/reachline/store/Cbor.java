@@ -1,14 +1,31 @@
 package org.reachline.store;
 
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** Turns records into bytes and back, for messages and stored values. */
+/** Turns records into bytes and back, for messages and stored values. A sealed type needs only {@code @JsonTypeInfo}. */
 public final class Cbor {
-    private static final CBORMapper MAPPER = new CBORMapper();
+    private static final CBORMapper MAPPER =
+            CBORMapper.builder().annotationIntrospector(new SealedTypes()).build();
 
     private Cbor() {}
+
+    /** Takes the subtypes of a sealed type from its declaration. */
+    private static final class SealedTypes extends JacksonAnnotationIntrospector {
+        @Override
+        public List<NamedType> findSubtypes(Annotated type) {
+            Class<?>[] permitted = type.getRawType().getPermittedSubclasses();
+            return permitted == null
+                    ? super.findSubtypes(type)
+                    : Stream.of(permitted).map(NamedType::new).toList();
+        }
+    }
 
     public static byte[] write(Object value) {
         try {

@@ -1,0 +1,49 @@
+package org.reachline.explore.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.encoding.PackedGraphs;
+import org.reachline.graph.StateGraphs;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+
+/** Tasks of a known size: counters that run down independently, and deadlock when all have. */
+final class Grids {
+    static final Function<byte[], Task> DECODE = CanonicalTask::decode;
+    static final Function<Task, StateGraphs> GRAPHS = task -> new PackedGraphs(task, Store.NONE);
+
+    private Grids() {}
+
+    /** Returns a task of {@code side} to the power of {@code counters} states. */
+    static byte[] grid(int counters, int side) {
+        String instances = IntStream.range(0, counters)
+                .mapToObj(index -> "instance c" + index + " : Counter")
+                .collect(Collectors.joining("\n"));
+        String text =
+                "module Counter { place left = %d, done  transition count : left -> done }\nconfiguration Grid { %s }"
+                        .formatted(side - 1, instances);
+        return CanonicalTask.of(Task.of(Models.parse(text))).bytes();
+    }
+
+    static CheckOptions options(int spread, long maxStates, long checkpointMillis) {
+        return new CheckOptions(false, CheckOptions.Method.EXPLORE, spread, maxStates, false, checkpointMillis);
+    }
+
+    static void assertExplored(Outcome outcome, int counters, int side) {
+        BigInteger face = BigInteger.valueOf(side).pow(counters - 1);
+        assertThat(outcome.shares().getFirst().states()).isEqualTo(face.multiply(BigInteger.valueOf(side)));
+        assertThat(outcome.shares().getFirst().edges())
+                .isEqualTo(face.multiply(BigInteger.valueOf((side - 1L) * counters)));
+        assertThat(outcome.witnesses())
+                .singleElement()
+                .satisfies(witness -> assertThat(witness.moves()).hasSize(counters * (side - 1)));
+    }
+}

@@ -1,0 +1,116 @@
+package org.reachline.explore.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.Outcomes;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.testing.RandomModels;
+
+class LocalExplorerTest {
+    private static final CheckOptions OPTIONS = Grids.options(0, Long.MAX_VALUE, 5_000);
+
+    @TempDir
+    Path folder;
+
+    private final MemoryPool memory = new MemoryPool(1 << 28);
+
+    private LocalExplorer explorer(MemoryPool pool) {
+        return new LocalExplorer(folder, pool, Grids.DECODE, Grids.GRAPHS);
+    }
+
+    @Test
+    void agreesWithTheInterpreter() {
+        try (LocalExplorer explorer = explorer(memory)) {
+            for (long seed = 0; seed < 100; seed++) {
+                byte[] task = CanonicalTask.of(RandomModels.task(seed)).bytes();
+                Outcomes.assertRight(
+                        CanonicalTask.decode(task),
+                        explorer.start(task, OPTIONS, 2).outcome().join());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 50000, 4", "5, 16, 1", "5, 16, 4", "20, 2, 3"})
+    void exploresDeepAndWideGraphsAndCleansUp(int counters, int side, int threads) {
+        try (LocalExplorer explorer = explorer(memory)) {
+            Grids.assertExplored(
+                    explorer.start(Grids.grid(counters, side), OPTIONS, threads)
+                            .outcome()
+                            .join(),
+                    counters,
+                    side);
+            assertThat(new RunFolders(folder).runs()).isEmpty();
+            assertThat(memory.usedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void anInterruptedCheckResumesOnOtherThreads() {
+        byte[] task = Grids.grid(6, 14);
+        try (LocalExplorer first = explorer(memory)) {
+            Exploration exploration = first.start(task, Grids.options(0, Long.MAX_VALUE, 0), 2);
+            RunFolders folders = new RunFolders(folder);
+            while (!exploration.outcome().isDone()
+                    && folders.runs().stream()
+                            .noneMatch(run -> Files.exists(folders.folderOf(run).resolve("checkpoints")))) {
+                Thread.onSpinWait();
+            }
+        }
+        try (LocalExplorer second = explorer(memory)) {
+            Outcome outcome = second.start(task, OPTIONS, 3).outcome().join();
+            Grids.assertExplored(outcome, 6, 14);
+            assertThat(outcome.work().resumedStates()).isPositive();
+        }
+    }
+
+    @Test
+    void theSameTaskCanRunTwiceAtOnce() {
+        byte[] task = Grids.grid(5, 14);
+        try (LocalExplorer explorer = explorer(memory)) {
+            List<Exploration> both = List.of(explorer.start(task, OPTIONS, 1), explorer.start(task, OPTIONS, 1));
+            both.forEach(
+                    exploration -> Grids.assertExplored(exploration.outcome().join(), 5, 14));
+        }
+    }
+
+    @Test
+    void givesNoCountPastTheStateLimit() {
+        try (LocalExplorer explorer = explorer(memory)) {
+            Grids.assertExplored(
+                    explorer.start(Grids.grid(2, 10), Grids.options(0, 100, 5_000), 1)
+                            .outcome()
+                            .join(),
+                    2,
+                    10);
+            assertThatThrownBy(explorer.start(Grids.grid(2, 10), Grids.options(0, 99, 5_000), 1)
+                            .outcome()::join)
+                    .hasCauseInstanceOf(NoVerdictException.class)
+                    .hasMessageContaining("more than 99 states");
+        }
+    }
+
+    @Test
+    void givesNoCountWhenMemoryIsFull() {
+        MemoryPool small = new MemoryPool(1 << 20);
+        try (LocalExplorer explorer = explorer(small)) {
+            assertThatThrownBy(explorer.start(Grids.grid(8, 16), OPTIONS, 2).outcome()::join)
+                    .hasCauseInstanceOf(NoVerdictException.class)
+                    .hasMessageContaining("out of memory");
+            assertThat(small.usedBytes()).isZero();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package org.reachline.explore.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.testing.MemoryNetwork;
+
+class NodeExplorerTest {
+    private static final byte[] TASK = Grids.grid(6, 12);
+
+    @TempDir
+    Path folder;
+
+    private final MemoryNetwork network = new MemoryNetwork();
+    private final Map<String, NodeExplorer> nodes = new HashMap<>();
+    private final Deque<byte[]> committed = new ArrayDeque<>();
+
+    @AfterEach
+    void stop() {
+        nodes.values().forEach(NodeExplorer::close);
+        network.close();
+    }
+
+    private Exploration start(long attempt, String... names) {
+        for (String name : names) {
+            nodes.computeIfAbsent(
+                    name,
+                    _ -> new NodeExplorer(
+                            network.join(name),
+                            folder.resolve(name),
+                            new MemoryPool(1 << 28),
+                            Grids.DECODE,
+                            Grids.GRAPHS));
+        }
+        List<Assignment.Member> members = Stream.of(names)
+                .map(name -> new Assignment.Member(MemoryNetwork.peer(name), 1))
+                .toList();
+        List<byte[]> entries = List.copyOf(committed);
+        return nodes.get(names[0])
+                .start(
+                        new Assignment(
+                                "run",
+                                attempt,
+                                TASK,
+                                Grids.options(names.length, Long.MAX_VALUE, 3_600_000),
+                                members,
+                                List.of()),
+                        new CheckpointLog() {
+                            @Override
+                            public List<byte[]> entries() {
+                                return entries;
+                            }
+
+                            @Override
+                            public CompletableFuture<Void> commit(byte[] entry) {
+                                committed.push(entry);
+                                return CompletableFuture.completedFuture(null);
+                            }
+                        });
+    }
+
+    private void suspendPartWay() {
+        Exploration exploration = start(1, "a", "b", "c");
+        while (exploration.progress().states() < 10_000
+                && !exploration.outcome().isDone()) {
+            Thread.onSpinWait();
+        }
+        exploration.suspend();
+        assertThatThrownBy(exploration.outcome()::join).hasCauseInstanceOf(InterruptedAttemptException.class);
+        assertThat(committed).hasSize(1);
+    }
+
+    @Test
+    void spreadsOverItsMembers() {
+        Outcome outcome = start(1, "a", "b", "c").outcome().join();
+        Grids.assertExplored(outcome, 6, 12);
+        assertThat(outcome.work().bytesSent()).isPositive();
+    }
+
+    @Test
+    void resumesWithoutTheNodeThatCoordinated() {
+        suspendPartWay();
+        network.leave("a");
+        Exploration second = start(2, "c", "d");
+        Grids.assertExplored(second.outcome().join(), 6, 12);
+        assertThat(nodes.get("c").storedRuns()).containsExactly("run");
+    }
+
+    @Test
+    void startsOverWhenEveryCopyOfASegmentIsDamaged() throws IOException {
+        suspendPartWay();
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("segment-"))
+                    .toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+        Grids.assertExplored(start(2, "b", "c", "a").outcome().join(), 6, 12);
+    }
+
+    @Test
+    void anEarlierAttemptCannotStartAfterALaterOne() {
+        Exploration later = start(2, "a");
+        assertThatThrownBy(() -> start(1, "a")).isInstanceOf(InterruptedAttemptException.class);
+        Grids.assertExplored(later.outcome().join(), 6, 12);
+    }
+}

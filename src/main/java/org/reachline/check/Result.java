@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.Progress;
+import org.reachline.warning.Warning;
 
 /** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. */
 @JsonTypeInfo(
@@ -48,7 +49,7 @@ public sealed interface Result {
             @Nullable BigInteger edges,
             boolean deadlock,
             List<ConfigurationResult> configurations,
-            List<String> warnings,
+            List<Warning> warnings,
             JobWork work)
             implements Result {
         @Override

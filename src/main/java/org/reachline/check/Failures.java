@@ -1,0 +1,34 @@
+package org.reachline.check;
+
+import java.util.concurrent.CompletionException;
+import org.reachline.task.NoVerdictException;
+import org.slf4j.LoggerFactory;
+/** The ways in which a run fails. */
+public final class Failures {
+    private Failures() {}
+
+    public static NoVerdictException cancelled() {
+        return new NoVerdictException(NoVerdictException.Reason.CANCELLED, "cancelled");
+    }
+
+    /** Returns what was really thrown, without the wrappers that futures add. */
+    public static Throwable cause(Throwable failure) {
+        Throwable cause = failure;
+        while (cause instanceof CompletionException && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return cause instanceof OutOfMemoryError
+                ? new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + cause.getMessage())
+                : cause;
+    }
+
+    /** Returns a message for the user. */
+    public static String describe(Throwable failure) {
+        Throwable cause = cause(failure);
+        if (cause instanceof NoVerdictException) {
+            return String.valueOf(cause.getMessage());
+        }
+        LoggerFactory.getLogger(Failures.class).error("Internal error", cause);
+        return "internal error: " + cause;
+    }
+}

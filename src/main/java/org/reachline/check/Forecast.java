@@ -1,0 +1,10 @@
+package org.reachline.check;
+
+
+/**
+ * What happened to the latest similar task. It steers scheduling and never an answer.
+ *
+ * @param composed whether composition answered it
+ * @param millis the wall time that it took
+ */
+public record Forecast(long states, boolean composed, long millis) {}

@@ -1,0 +1,133 @@
+package org.reachline.check;
+
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.explore.Exploration;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import java.util.function.IntSupplier;
+import org.reachline.task.CheckOptions.Method;
+
+/**
+ * Answers tasks in this process: from the store, else by whichever of composition and exploration is first. The same
+ * planner serves a local check and a node of a cluster. Thread-safe.
+ *
+ * <p>Each run has a thread of its own, so the caller limits how many are under way.
+ */
+public final class Planner implements AutoCloseable {
+    /** Composition recurses once or more for each component. */
+    private static final long STACK_BYTES = 256L << 20;
+
+    /** Quicker tasks are not worth a forecast. */
+    private static final long MIN_FORECAST_MILLIS = 50;
+
+    private final StoredResults results;
+    private final Composer composer;
+    private final HeadStarts headStarts;
+    private final ExecutorService planners = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
+    private final Publisher publisher = new Publisher();
+
+    /** Makes the planner of a process that works on this many threads. */
+    public Planner(Store store, MemoryPool memory, int threads) {
+        results = new StoredResults(store);
+        composer = new Composer(store, memory);
+        headStarts = new HeadStarts(threads);
+    }
+
+    /** Whether these options let a task take the result of an identical one. A forced method is always run. */
+    public static boolean mayShareResults(CheckOptions options) {
+        return options.reuse() && options.method() == Method.AUTO && options.spread() == 0;
+    }
+
+    /** Returns the stored answer, if there is one and the options allow it. May block. */
+    public Optional<Answer> stored(byte[] task, CheckOptions options) {
+        return mayShareResults(options)
+                ? publisher.pending(task).or(() -> results.outcome(task)).map(Answer::reusing)
+                : Optional.empty();
+    }
+
+    /** Returns what happened to the latest similar task that took a while. May block. */
+    public Optional<Forecast> forecast(byte[] task) {
+        return results.forecast(CanonicalTask.decode(task));
+    }
+
+    /**
+     * Starts on a task. The run fails with whatever its exploration fails with, unless composition answers. Its answer
+     * completes only once its composition has ended, also when it is cancelled.
+     *
+     * @param threads how many threads of this process the exploration has, or would get if it started now
+     * @param explorer starts the exploration; it is called at most once
+     */
+    public TaskRun start(byte[] task, CheckOptions options, IntSupplier threads, Supplier<Exploration> explorer) {
+        PlannedRun run = new PlannedRun(explorer);
+        planners.execute(() -> {
+            try {
+                run.answer().complete(stored(task, options).orElseGet(() -> answer(task, options, threads, run)));
+            } catch (RuntimeException | Error failure) {
+                run.stopExploring();
+                run.answer().completeExceptionally(Failures.cause(failure));
+            }
+        });
+        return run;
+    }
+
+    /** Waits until the results so far are stored. */
+    @Override
+    public void close() {
+        publisher.close();
+    }
+
+    private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
+        if (!options.reuse()) {
+            return run.awaitExploration();
+        }
+        long startNanos = System.nanoTime();
+        Task task = CanonicalTask.decode(bytes);
+        Answer answer;
+        if (options.method() == Method.COMPOSE) {
+            answer = compose(task, _ -> run.throwIfCancelled());
+        } else if (options.method() == Method.EXPLORE || options.spread() > 0) {
+            answer = run.awaitExploration();
+        } else {
+            Race race = new Race(run, threads, new Pace(headStarts, results.forecast(task)), options.maxStates());
+            answer = race.decide(budget -> compose(task, budget));
+            run.stopExploring();
+        }
+        if (answer.outcome().complete()) {
+            remember(bytes, task, answer, mayShareResults(options), Duration.ofNanos(System.nanoTime() - startNanos));
+        }
+        return answer;
+    }
+
+    private Answer compose(Task task, Budget budget) {
+        Composition composition = composer.compose(task, budget);
+        return new Answer(composition.outcome(), Source.COMPOSED, composition.components());
+    }
+
+    private void remember(byte[] bytes, Task task, Answer answer, boolean raced, Duration elapsed) {
+        long states = answer.outcome().shares().stream()
+                .map(Share::states)
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValueExact();
+        boolean composed = answer.source() == Source.COMPOSED;
+        if (composed) {
+            headStarts.deposit((long) (states * Pace.MIN_NANOS_PER_STATE));
+        }
+        publisher.publish(bytes, answer.outcome(), () -> {
+            results.putOutcome(bytes, answer.outcome());
+            if (raced && elapsed.toMillis() >= MIN_FORECAST_MILLIS) {
+                results.putForecast(task, new Forecast(states, composed, elapsed.toMillis()));
+            }
+        });
+    }
+}

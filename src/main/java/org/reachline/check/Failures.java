@@ -22,6 +22,11 @@ public final class Failures {
                 : cause;
     }
 
+    static boolean isOutOfMemory(Throwable failure) {
+        return cause(failure) instanceof NoVerdictException noVerdict
+                && noVerdict.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
+    }
+
     /** Returns a message for the user. */
     public static String describe(Throwable failure) {
         Throwable cause = cause(failure);

@@ -1,4 +1,5 @@
 package org.reachline.check;
+import java.util.concurrent.Future;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -80,7 +81,7 @@ final class Race implements Budget {
     }
 
     private static boolean ranOutOfRoom(CompletableFuture<Outcome> exploration) {
-        return exploration.state() == java.util.concurrent.Future.State.FAILED
+        return exploration.state() == Future.State.FAILED
                 && exploration.exceptionNow() instanceof NoVerdictException failure
                 && (failure.reason() == Reason.OUT_OF_MEMORY || failure.reason() == Reason.DISK_FULL);
     }

@@ -78,5 +78,9 @@ public sealed interface Result {
     record Pending(String model, String job, Status status, Progress progress) implements Result {}
 
     /** A job that has ended with no verdict: it is invalid, refused, failed or cancelled. */
-    record Unanswered(String model, String job, Status status, String error) implements Result {}
+    record Unanswered(String model, String job, Status status, String error) implements Result {
+        public static Unanswered cancelled(String model, String job) {
+            return new Unanswered(model, job, Status.CANCELLED, "the job was cancelled");
+        }
+    }
 }

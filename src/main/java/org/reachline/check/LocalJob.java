@@ -1,0 +1,63 @@
+package org.reachline.check;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+/** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
+final class LocalJob implements Job {
+    private final String name;
+    private final String id;
+    private final Supplier<ParsedModel> model;
+    private final CheckOptions options;
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    /** Null before and after its work, so that a finished job does not hold on to its model. */
+    private volatile @Nullable JobDriver driver;
+
+    private volatile Progress lastProgress = Progress.NONE;
+
+    LocalJob(String name, String id, Supplier<ParsedModel> model, CheckOptions options) {
+        this.name = name;
+        this.id = id;
+        this.model = model;
+        this.options = options;
+    }
+
+    void begin(TaskRunner runner, Executor executor) {
+        try {
+            JobDriver started = JobDriver.start(name, id, model.get(), options, runner, executor);
+            driver = started;
+            var _ = result.thenRun(started::cancel);
+            var _ = started.result().thenAccept(last -> {
+                lastProgress = started.progress();
+                driver = null;
+                result.complete(last);
+            });
+        } catch (ModelException invalid) {
+            result.complete(new Result.Unanswered(name, id, Status.INVALID, String.valueOf(invalid.getMessage())));
+        } catch (RuntimeException | Error failure) {
+            result.complete(new Result.Unanswered(name, id, Status.FAILED, Failures.describe(failure)));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Result> result() {
+        return result;
+    }
+
+    @Override
+    public Progress progress() {
+        JobDriver started = driver;
+        return started == null ? lastProgress : started.progress();
+    }
+
+    @Override
+    public void cancel() {
+        result.complete(Result.Unanswered.cancelled(name, id));
+    }
+}

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -15,6 +16,7 @@ import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.task.Witness;
+
 /**
  * What one job knows of its model, and which tasks that calls for. It runs nothing itself. Not thread-safe.
  *
@@ -126,8 +128,11 @@ final class Agenda {
             Map<Integer, Set<Integer>> possible = groups.possibleEntries(neverTaken);
             int ruledOut = neverTaken.cardinality();
             for (PartAnswer answer : answers.values()) {
-                Set<Integer> entries = possible.get(groups.of(answer.part().configurations().getFirst()));
-                if (answer.complete() && entries != null && answer.part().entries().containsAll(entries)) {
+                Set<Integer> entries =
+                        possible.get(groups.of(answer.part().configurations().getFirst()));
+                if (answer.complete()
+                        && entries != null
+                        && answer.part().entries().containsAll(entries)) {
                     Set<Integer> unmet = exitsOf(answer.part().configurations());
                     answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
                     unmet.forEach(neverTaken::set);
@@ -144,7 +149,8 @@ final class Agenda {
         for (int entry : routes.confirmed()) {
             if (!routes.confirmed().containsAll(requireNonNull(possible.get(groups.of(entry)))) && probed.add(entry)) {
                 Set<Integer> wanted = exitsOf(groups.closureWithinGroup(Set.of(entry)));
-                wanted.removeIf(index -> routes.confirmed().contains(model.switches().get(index).target()));
+                wanted.removeIf(index ->
+                        routes.confirmed().contains(model.switches().get(index).target()));
                 new ExitProbe(model, groups, interpreter).search(entry, wanted).forEach(routes::add);
                 return true;
             }

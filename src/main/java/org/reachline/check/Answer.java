@@ -3,6 +3,7 @@ package org.reachline.check;
 import java.util.List;
 import org.reachline.task.Outcome;
 import org.reachline.task.Work;
+
 /**
  * A task's outcome and how it was got.
  *
@@ -11,7 +12,9 @@ import org.reachline.task.Work;
 public record Answer(Outcome outcome, Source source, List<ComponentUse> components) {
     /** Returns the answer of a run that did no work but take this outcome from another. */
     public static Answer reusing(Outcome outcome) {
-        long entered = outcome.shares().stream().filter(share -> share.states().signum() > 0).count();
+        long entered = outcome.shares().stream()
+                .filter(share -> share.states().signum() > 0)
+                .count();
         Work work = new Work(0, 0, 0, entered, 0, 0);
         return new Answer(
                 new Outcome(outcome.complete(), outcome.shares(), outcome.witnesses(), work), Source.STORED, List.of());

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.interpreter.Interpreter;
@@ -12,6 +13,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
+
 /** Turns witnesses into counterexamples, but only after the plain interpreter has replayed them. */
 record Counterexamples(Model model, Interpreter interpreter, Routes routes) {
     /** Throws {@link IllegalStateException} if the path is none, or does not end as the witness claims. */
@@ -42,8 +44,12 @@ record Counterexamples(Model model, Interpreter interpreter, Routes routes) {
         for (Move move : moves) {
             switch (move) {
                 case Move.Fire(long delay, List<Integer> step) -> {
-                    List<Transition> transitions = model.configurations().get(current).transitions();
-                    List<String> names = step.stream().map(index -> transitions.get(index).name()).sorted().toList();
+                    List<Transition> transitions =
+                            model.configurations().get(current).transitions();
+                    List<String> names = step.stream()
+                            .map(index -> transitions.get(index).name())
+                            .sorted()
+                            .toList();
                     trace.add(new Counterexample.Entry(delay, names, null));
                 }
                 case Move.Reconfigure(long delay, int index) -> {

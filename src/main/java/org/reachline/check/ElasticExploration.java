@@ -1,15 +1,16 @@
 package org.reachline.check;
-import java.util.function.IntFunction;
 
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Work;
+
 /** An exploration whose number of threads can change: it is suspended, and resumes on the new number. Thread-safe. */
 final class ElasticExploration implements Exploration {
     private final IntFunction<Exploration> engine;

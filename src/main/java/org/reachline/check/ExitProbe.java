@@ -13,6 +13,7 @@ import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
+
 /**
  * Looks for ways out of a group by a few short random walks. What it finds is certain, and often confirms the group's
  * other entries, which saves answering the group once without them and once with. One instance serves one search.
@@ -62,16 +63,18 @@ final class ExitProbe {
                 if (++edges > MAX_EDGES) {
                     throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the probe is over");
                 }
-                if (!(edge.move() instanceof Move.Reconfigure(_, int index))) {
+                if (!(edge.move() instanceof Move.Reconfigure change)) {
                     steps.add(edge);
-                } else if (!groups.leavesGroup(model.switches().get(index))) {
+                } else if (!groups.leavesGroup(model.switches().get(change.switchIndex()))) {
                     switches.add(edge);
-                } else if (missing.remove(index)) {
-                    found.add(new Witness(new Goal(Goal.Kind.EXIT, configuration, index), entry, List.copyOf(moves)));
+                } else if (missing.remove(change.switchIndex())) {
+                    found.add(new Witness(
+                            new Goal(Goal.Kind.EXIT, configuration, change.switchIndex()), entry, List.copyOf(moves)));
                 }
             });
-            List<Edge> choices =
-                    steps.isEmpty() || (!switches.isEmpty() && random.nextInt(STEPS_PER_SWITCH) == 0) ? switches : steps;
+            List<Edge> choices = steps.isEmpty() || (!switches.isEmpty() && random.nextInt(STEPS_PER_SWITCH) == 0)
+                    ? switches
+                    : steps;
             if (choices.isEmpty()) {
                 return;
             }

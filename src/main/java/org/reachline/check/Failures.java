@@ -3,6 +3,7 @@ package org.reachline.check;
 import java.util.concurrent.CompletionException;
 import org.reachline.task.NoVerdictException;
 import org.slf4j.LoggerFactory;
+
 /** The ways in which a run fails. */
 public final class Failures {
     private Failures() {}
@@ -18,7 +19,8 @@ public final class Failures {
             cause = cause.getCause();
         }
         return cause instanceof OutOfMemoryError
-                ? new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + cause.getMessage())
+                ? new NoVerdictException(
+                        NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + cause.getMessage())
                 : cause;
     }
 

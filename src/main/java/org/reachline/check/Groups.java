@@ -1,5 +1,4 @@
 package org.reachline.check;
-import java.util.function.IntPredicate;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
+
 /** A model's configurations in groups: those that switches with {@code keep} join are answered together. Immutable. */
 final class Groups {
     private final Model model;
@@ -28,7 +29,8 @@ final class Groups {
             int one = groups[change.source()];
             int other = groups[change.target()];
             if (!change.kept().isEmpty() && one != other) {
-                Arrays.setAll(groups, index -> groups[index] == Math.max(one, other) ? Math.min(one, other) : groups[index]);
+                Arrays.setAll(
+                        groups, index -> groups[index] == Math.max(one, other) ? Math.min(one, other) : groups[index]);
             }
         }
     }
@@ -49,7 +51,9 @@ final class Groups {
     private List<Integer> closure(Collection<Integer> starts, IntPredicate usableSwitch) {
         List<List<Integer>> targets = new ArrayList<>();
         model.configurations().forEach(_ -> targets.add(new ArrayList<>()));
-        IntStream.range(0, model.switches().size()).filter(usableSwitch).mapToObj(model.switches()::get)
+        IntStream.range(0, model.switches().size())
+                .filter(usableSwitch)
+                .mapToObj(model.switches()::get)
                 .forEach(change -> targets.get(change.source()).add(change.target()));
         List<Integer> reached = new ArrayList<>(starts);
         Set<Integer> seen = new HashSet<>(starts);

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * The time that a process may spend on composing tasks that exploration has not yet shown to be worth it. Compositions
  * that win pay back what they saved, so a run of losers cannot add up to more than a fixed loss. Thread-safe.

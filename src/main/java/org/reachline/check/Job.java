@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import java.util.concurrent.CompletableFuture;
 import org.reachline.task.Progress;
+
 /** The check of one model. Thread-safe, and no method blocks. */
 public interface Job {
     /** Completes with the final result, whatever it is. It never fails. */

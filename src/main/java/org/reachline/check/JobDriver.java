@@ -2,6 +2,9 @@ package org.reachline.check;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.MoreExecutors;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +18,6 @@ import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.MoreExecutors;
 
 /**
  * Takes one model to its result. It keeps the tasks on its {@link Agenda} under way, side by side, and cancels those
@@ -97,10 +98,12 @@ public final class JobDriver implements Job {
 
     private Optional<Result> conclude() {
         Optional<Witness> finding = options.failFast() ? agenda.finding() : Optional.empty();
-        return finding.<Result>map(found -> new Result.Stopped(name, job, agenda.counterexamples().of(found), jobWork()))
+        return finding.<Result>map(found ->
+                        new Result.Stopped(name, job, agenda.counterexamples().of(found), jobWork()))
                 .or(() -> agenda.error().map(error -> new Result.Unanswered(name, job, Status.FAILED, error)))
                 .or(() -> agenda.cover()
-                        .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples()).result(name, job, this::jobWork)));
+                        .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples())
+                                .result(name, job, this::jobWork)));
     }
 
     private void pursue(List<Agenda.Item> items) {
@@ -122,17 +125,18 @@ public final class JobDriver implements Job {
     private TaskRun launch(Part part) {
         TaskRun run = runner.start(part.canonical().bytes(), options);
         underWay.put(part.entries(), run);
-        var _ = run.answer().whenComplete((answer, failure) -> step(() -> {
-            if (!underWay.remove(part.entries(), run)) {
-                return;
-            }
-            if (failure == null) {
-                work = work.plus(answer.outcome().work());
-                agenda.answered(part.lift(answer));
-            } else {
-                agenda.failed(part, describe(part, failure));
-            }
-        }));
+        var _ = run.answer()
+                .whenComplete((answer, failure) -> step(() -> {
+                    if (!underWay.remove(part.entries(), run)) {
+                        return;
+                    }
+                    if (failure == null) {
+                        work = work.plus(answer.outcome().work());
+                        agenda.answered(part.lift(answer));
+                    } else {
+                        agenda.failed(part, describe(part, failure));
+                    }
+                }));
         return run;
     }
 

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.encoding.PackedGraphs;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.Sources;
@@ -19,8 +19,6 @@ import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /** Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe. */
 public final class LocalChecker implements AutoCloseable {
@@ -44,7 +42,8 @@ public final class LocalChecker implements AutoCloseable {
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = new MemoryPool(memoryBytes);
         planner = new Planner(store, memory, threads);
-        runner = new LocalRunner(planner, engine(data.resolve("checkpoints"), memory, store), threads, this::hasSeveralJobs);
+        runner = new LocalRunner(
+                planner, engine(data.resolve("checkpoints"), memory, store), threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new ThreadPoolExecutor(
@@ -86,12 +85,9 @@ public final class LocalChecker implements AutoCloseable {
     }
 
     private static LocalEngine engine(Path folder, MemoryPool memory, Store store) {
-        return (task, options, threads) -> new LocalExplorer(
-                        folder,
-                        memory,
-                        CanonicalTask::decode,
-                        decoded -> new PackedGraphs(decoded, options.reuse() ? store : Store.NONE))
-                .start(task, options, threads);
+        return (task, options, threads) -> {
+            throw new UnsupportedOperationException("no explorer for " + folder + memory + store);
+        };
     }
 
     private synchronized boolean hasSeveralJobs() {

@@ -8,6 +8,7 @@ import org.reachline.language.ParsedModel;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
+
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
 final class LocalJob implements Job {
     private final String name;

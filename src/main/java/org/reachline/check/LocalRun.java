@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
+
 /** A task in the hands of a {@link LocalRunner}, whose thread alone reads and writes its fields unless they are volatile. */
 final class LocalRun implements TaskRun {
     final byte[] task;

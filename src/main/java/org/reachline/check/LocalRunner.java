@@ -1,21 +1,22 @@
 package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.CheckOptions;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * Shares this machine's threads and memory among tasks. Thread-safe: all its decisions are made on one thread.
@@ -86,7 +87,11 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     /** Waits briefly for cancelled runs to clear away their files. */
     @Override
     public void close() {
-        CompletableFuture.supplyAsync(() -> running.stream().map(run -> requireNonNull(run.attempt).answer()).toArray(CompletableFuture<?>[]::new), decisions)
+        CompletableFuture.supplyAsync(
+                        () -> running.stream()
+                                .map(run -> requireNonNull(run.attempt).answer())
+                                .toArray(CompletableFuture<?>[]::new),
+                        decisions)
                 .thenCompose(CompletableFuture::allOf)
                 .orTimeout(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> null)
@@ -119,9 +124,15 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
                 launch(speculative.removeFirst());
             }
         }
-        long excess = solitary.isEmpty() ? needed.size() - running.stream().filter(run -> run.yielding).count() : threads;
-        running.reversed().stream().filter(run -> !run.confirmed && !run.yielding).limit(Math.max(0, excess)).forEach(this::preempt);
-        oneTaskLeft = running.stream().anyMatch(run -> run.solitary) || (running.size() == 1 && needed.isEmpty() && speculative.isEmpty());
+        long excess = solitary.isEmpty()
+                ? needed.size() - running.stream().filter(run -> run.yielding).count()
+                : threads;
+        running.reversed().stream()
+                .filter(run -> !run.confirmed && !run.yielding)
+                .limit(Math.max(0, excess))
+                .forEach(this::preempt);
+        oneTaskLeft = running.stream().anyMatch(run -> run.solitary)
+                || (running.size() == 1 && needed.isEmpty() && speculative.isEmpty());
     }
 
     private void launch(LocalRun run) {

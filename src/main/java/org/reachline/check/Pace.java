@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+
 /**
  * How much time one composition has earned, against the exploration that it competes with. One thread uses it.
  *

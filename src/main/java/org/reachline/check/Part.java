@@ -14,6 +14,7 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
+
 /**
  * A task cut out of a model: what some entries of one group may reach within that group. Immutable.
  *
@@ -31,10 +32,12 @@ record Part(Set<Integer> entries, List<Integer> configurations, List<Integer> sw
             if (source >= 0) {
                 int target = groups.leavesGroup(change) ? Switch.OUTSIDE : configurations.indexOf(change.target());
                 switches.add(index);
-                cutSwitches.add(new Switch(change.name(), source, target, change.guard(), change.kept(), change.location()));
+                cutSwitches.add(
+                        new Switch(change.name(), source, target, change.guard(), change.kept(), change.location()));
             }
         }
-        Model cut = new Model(configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
+        Model cut = new Model(
+                configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
         Task task = new Task(cut, entries.stream().map(configurations::indexOf).toList());
         return new Part(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
@@ -44,7 +47,11 @@ record Part(Set<Integer> entries, List<Integer> configurations, List<Integer> sw
         Outcome outcome = canonical.restore(answer.outcome());
         Map<Integer, Share> shares = new HashMap<>();
         outcome.shares().forEach(share -> shares.put(configurations.get(shares.size()), share));
-        return new PartAnswer(this, answer, shares, outcome.witnesses().stream().map(this::lift).toList());
+        return new PartAnswer(
+                this,
+                answer,
+                shares,
+                outcome.witnesses().stream().map(this::lift).toList());
     }
 
     private Witness lift(Witness witness) {

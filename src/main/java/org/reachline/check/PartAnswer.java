@@ -12,6 +12,7 @@ import org.reachline.model.Instance;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
+
 /** The answer for a part. The shares and witnesses use the indexes of the whole model. */
 record PartAnswer(Part part, Answer answer, Map<Integer, Share> shares, List<Witness> witnesses) {
     boolean complete() {
@@ -51,6 +52,7 @@ record PartAnswer(Part part, Answer answer, Map<Integer, Share> shares, List<Wit
     }
 
     private static boolean hasPartAmong(Instance instance, Set<String> paths) {
-        return instance.children().stream().anyMatch(child -> paths.contains(child.path()) || hasPartAmong(child, paths));
+        return instance.children().stream()
+                .anyMatch(child -> paths.contains(child.path()) || hasPartAmong(child, paths));
     }
 }

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Exploration;
 import org.reachline.task.Progress;
+
 /** The planner's work on one task, as others see it. It starts at most one exploration. Thread-safe. */
 final class PlannedRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();

@@ -5,16 +5,16 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.explore.Exploration;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.CheckOptions.Method;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
-import java.util.function.IntSupplier;
-import org.reachline.task.CheckOptions.Method;
 
 /**
  * Answers tasks in this process: from the store, else by whichever of composition and exploration is first. The same

@@ -2,11 +2,11 @@ package org.reachline.check;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.reachline.task.Outcome;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * Stores outcomes in the background, many at once, so that their syncs overlap and no answer waits for a disk. Until an

@@ -1,14 +1,14 @@
 package org.reachline.check;
-import java.util.concurrent.Future;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
 import org.slf4j.LoggerFactory;
-import java.util.function.IntSupplier;
-import org.reachline.task.NoVerdictException.Reason;
 
 /**
  * Runs one composition against an exploration of the same task, and takes whichever answers first. The composition
@@ -55,7 +55,10 @@ final class Race implements Budget {
         }
         CompletableFuture<Outcome> exploration = run.explore().outcome();
         while (!exploration.isDone() && !pace.mayCompose()) {
-            exploration.handle((_, _) -> true).completeOnTimeout(false, PAUSE_MILLIS, TimeUnit.MILLISECONDS).join();
+            exploration
+                    .handle((_, _) -> true)
+                    .completeOnTimeout(false, PAUSE_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
             advanceClock();
             run.throwIfCancelled();
         }

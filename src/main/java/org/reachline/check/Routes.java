@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Set;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.task.Witness;
+
 /**
  * The entries that are confirmed: those that a chain of exit witnesses leads to from the initial state. Witnesses that
  * only vouch for each other confirm nothing. Not thread-safe.

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
+
 /**
  * Joins identical tasks that are under way at the same time, where the options allow it. A shared run ends when nobody
  * wants it any more, and its work is credited to one of those who do. Thread-safe.
@@ -34,12 +35,16 @@ public final class SharedRuns implements TaskRunner {
         boolean first;
         synchronized (this) {
             first = !underWay.containsKey(key);
-            Shared shared = underWay.computeIfAbsent(key, _ -> new Shared(runner.start(task, options), new ArrayList<>()));
+            Shared shared =
+                    underWay.computeIfAbsent(key, _ -> new Shared(runner.start(task, options), new ArrayList<>()));
             claim = new Claim(key, shared);
             shared.claims().add(claim);
         }
         if (first) {
-            var _ = claim.shared.run().answer().whenComplete((answer, failure) -> deliver(key, claim.shared, answer, failure));
+            var _ = claim.shared
+                    .run()
+                    .answer()
+                    .whenComplete((answer, failure) -> deliver(key, claim.shared, answer, failure));
         }
         return claim;
     }

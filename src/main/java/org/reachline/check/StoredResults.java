@@ -1,14 +1,15 @@
 package org.reachline.check;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import org.reachline.store.Cbor;
 import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Longs;
-import java.nio.charset.StandardCharsets;
 
 /** The outcomes and forecasts in a store. Thread-safe; calls may block. */
 final class StoredResults {

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.util.Arrays;
+
 /** A task's canonical bytes as the key of a map. */
 public record TaskKey(byte[] bytes) {
     @Override

@@ -6,6 +6,7 @@ import org.reachline.canonical.Hashes;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.task.Task;
+
 /** A hash that similar tasks share. It survives new transitions, rewiring and all but drastic edits of timing. */
 final class TaskShape {
     private TaskShape() {}
@@ -23,7 +24,9 @@ final class TaskShape {
     private static long of(List<Instance> instances, Configuration configuration) {
         long hash = 0;
         for (Instance instance : instances) {
-            long tokens = instance.places().stream().mapToLong(place -> configuration.places().get(place).tokens()).sum();
+            long tokens = instance.places().stream()
+                    .mapToLong(place -> configuration.places().get(place).tokens())
+                    .sum();
             hash += Hashes.of(instance.places().size(), tokens, of(instance.children(), configuration));
         }
         return hash;

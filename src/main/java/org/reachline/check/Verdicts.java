@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import org.reachline.language.ParsedModel;
 import org.reachline.task.Share;
 import org.reachline.warning.Warnings;
+
 /** Joins the complete answers for all entered groups into the verdict on the model. */
 final class Verdicts {
     private static final Share NEVER_ENTERED = new Share(BigInteger.ZERO, BigInteger.ZERO, List.of(), false);
@@ -26,7 +28,9 @@ final class Verdicts {
         answers.forEach(answer -> answer.shares().keySet().forEach(index -> byConfiguration.put(index, answer)));
         for (int index = 0; index < parsed.model().configurations().size(); index++) {
             PartAnswer answer = byConfiguration.get(index);
-            Share share = answer == null ? NEVER_ENTERED : requireNonNull(answer.shares().get(index));
+            Share share = answer == null
+                    ? NEVER_ENTERED
+                    : requireNonNull(answer.shares().get(index));
             if (answer == null || share.states().signum() == 0) {
                 add(NEVER_ENTERED, List.of(), Reuse.NEVER_ENTERED);
             } else {
@@ -53,7 +57,8 @@ final class Verdicts {
         return answer.findings()
                 .filter(finding -> finding.goal().configuration() == configuration)
                 .map(counterexamples::of)
-                .sorted(Comparator.comparing(Counterexample::invariant, Comparator.nullsFirst(Comparator.naturalOrder())))
+                .sorted(Comparator.comparing(
+                        Counterexample::invariant, Comparator.nullsFirst(Comparator.naturalOrder())))
                 .toList();
     }
 
@@ -63,7 +68,10 @@ final class Verdicts {
                 share.states(),
                 share.edges(),
                 found.stream().anyMatch(counterexample -> counterexample.kind() == Counterexample.Kind.DEADLOCK),
-                found.stream().map(Counterexample::invariant).filter(Objects::nonNull).toList(),
+                found.stream()
+                        .map(Counterexample::invariant)
+                        .filter(Objects::nonNull)
+                        .toList(),
                 found,
                 reuse));
         shares.add(share);

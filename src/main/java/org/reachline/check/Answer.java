@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.util.List;
+import org.reachline.compose.ComponentUse;
 import org.reachline.task.Outcome;
 import org.reachline.task.Work;
 

@@ -86,7 +86,7 @@ public final class LocalChecker implements AutoCloseable {
 
     private static LocalEngine engine(Path folder, MemoryPool memory, Store store) {
         return (task, options, threads) -> {
-            throw new UnsupportedOperationException("no explorer for " + folder + memory + store);
+            throw new UnsupportedOperationException("no explorer for " + folder + memory.limitBytes() + store);
         };
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.reachline.compose.Budget;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;

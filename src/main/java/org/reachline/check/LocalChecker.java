@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.Sources;
+import org.reachline.language.diagnostic.ModelException;
 import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
@@ -26,6 +27,7 @@ public final class LocalChecker implements AutoCloseable {
     private static final int OPEN_JOBS_PER_THREAD = 4;
 
     private final Planner planner;
+    private final LocalExplorers explorers;
     private final LocalRunner runner;
     private final TaskRunner sharedRuns;
     private final ExecutorService drivers;
@@ -42,8 +44,8 @@ public final class LocalChecker implements AutoCloseable {
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = new MemoryPool(memoryBytes);
         planner = new Planner(store, memory, threads);
-        runner = new LocalRunner(
-                planner, engine(data.resolve("checkpoints"), memory, store), threads, this::hasSeveralJobs);
+        explorers = new LocalExplorers(data.resolve("checkpoints"), memory, store);
+        runner = new LocalRunner(planner, explorers, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new ThreadPoolExecutor(
@@ -81,13 +83,8 @@ public final class LocalChecker implements AutoCloseable {
         unfinished.forEach(Job::cancel);
         drivers.close();
         runner.close();
+        explorers.close();
         planner.close();
-    }
-
-    private static LocalEngine engine(Path folder, MemoryPool memory, Store store) {
-        return (task, options, threads) -> {
-            throw new UnsupportedOperationException("no explorer for " + folder + memory.limitBytes() + store);
-        };
     }
 
     private synchronized boolean hasSeveralJobs() {

@@ -18,7 +18,7 @@ final class Pace {
     private static final long INSTALMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Exploration begins by then in any case, since it is what finds a model to be unbounded. */
-    private static final long MAX_ALONE_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final double MAX_ALONE_NANOS = 30e9;
 
     private final HeadStarts headStarts;
     private final long maxHeadStartNanos;

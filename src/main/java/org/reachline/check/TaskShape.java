@@ -15,7 +15,7 @@ final class TaskShape {
         long hash = 0;
         for (Configuration configuration : task.model().configurations()) {
             long clockRange = Arrays.stream(configuration.clockStops()).sum();
-            long magnitude = (Long.SIZE - Long.numberOfLeadingZeros(clockRange)) / 2;
+            int magnitude = (Long.SIZE - Long.numberOfLeadingZeros(clockRange)) / 2;
             hash += Hashes.of(magnitude, of(configuration.instances(), configuration));
         }
         return hash;

@@ -1,4 +1,5 @@
 package org.reachline.store;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -21,7 +22,7 @@ public final class Cbor {
         @Override
         public List<NamedType> findSubtypes(Annotated type) {
             Class<?>[] permitted = type.getRawType().getPermittedSubclasses();
-            return permitted == null
+            return permitted == null || type.hasAnnotation(JsonSubTypes.class)
                     ? super.findSubtypes(type)
                     : Stream.of(permitted).map(NamedType::new).toList();
         }

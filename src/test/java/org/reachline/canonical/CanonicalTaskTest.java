@@ -1,0 +1,97 @@
+package org.reachline.canonical;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Place;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.testing.Draft;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
+
+final class CanonicalTaskTest {
+    private static final int MODELS = Integer.getInteger("reachline.models", 200);
+
+    @Test
+    void renamingReorderingAndMovingBetweenFilesKeepTheBytes() {
+        for (int seed = 0; seed < MODELS; seed++) {
+            Draft draft = RandomModels.draft(seed);
+            assertThat(bytes(draft.restyled(seed).model())).as("seed %s", seed).isEqualTo(bytes(draft.model()));
+        }
+    }
+
+    @Test
+    void theDecodedTaskHasTheSameOutcomeAndTheSameBytes() {
+        for (int seed = 0; seed < MODELS; seed++) {
+            Task task = RandomModels.task(seed);
+            CanonicalTask canonical = CanonicalTask.of(task);
+            Task decoded = CanonicalTask.decode(canonical.bytes());
+
+            Outcome restored = canonical.restore(PlainExplorer.explore(decoded));
+
+            Outcome expected = PlainExplorer.explore(task);
+            assertThat(restored.shares()).as("seed %s", seed).isEqualTo(expected.shares());
+            assertThat(restored.witnesses())
+                    .allMatch(witness -> PlainExplorer.confirms(task.model(), witness))
+                    .extracting(Witness::goal)
+                    .containsExactlyInAnyOrderElementsOf(
+                            expected.witnesses().stream().map(Witness::goal).toList());
+            assertThat(CanonicalTask.of(decoded).bytes()).isEqualTo(canonical.bytes());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Cylinder(5)|Cylinder(6)",
+                "place idle = 1|place idle = 2",
+                "[travel, inf]|[travel, 9]",
+                "when home|when not home",
+                "not ctl.holding or|ctl.holding or",
+                "holding or cyl|holding and cyl",
+                "when ctl.worn|when ctl.idle",
+                "when ctl.worn|when ctl.worn keep ctl",
+                "connect cyl.home -> ctl.home|''",
+                "initial Fast|initial Slow",
+                "initial Fast|initial Fast firing concurrent",
+                "initial Fast|initial Fast timing earliest"
+            })
+    void aChangeOfMeaningChangesTheBytes(String before, String after) {
+        assertThat(bytes(Models.parse(Models.PUSHER.replace(before, after))))
+                .isNotEqualTo(bytes(Models.parse(Models.PUSHER)));
+    }
+
+    @Test
+    void theOrderOfOperandsIsIgnored() {
+        String model = "module M { place a = 1, b, c = 2 } configuration C { instance m : M invariant i : %s }";
+        assertThat(bytes(Models.parse(model.formatted("m.a + m.b == m.c or (m.a and not m.b)"))))
+                .isEqualTo(bytes(Models.parse(model.formatted("(not m.b and m.a) or m.c == m.b + m.a"))));
+    }
+
+    @Test
+    void namesInMessagesAreRestored() {
+        CanonicalTask canonical = CanonicalTask.of(
+                Task.of(Models.parse("module M { place few = 1, many = 7 } configuration Line { instance m : M }")));
+        Configuration decoded =
+                CanonicalTask.decode(canonical.bytes()).model().configurations().getFirst();
+        Place place = decoded.places().stream()
+                .filter(any -> any.tokens() == 7)
+                .findAny()
+                .orElseThrow();
+
+        assertThat(canonical.restoreNames(place.name() + " in " + decoded.name()))
+                .isEqualTo("m.many in Line");
+    }
+
+    private static byte[] bytes(Model model) {
+        return CanonicalTask.of(Task.of(model)).bytes();
+    }
+}

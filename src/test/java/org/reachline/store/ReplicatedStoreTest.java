@@ -1,0 +1,97 @@
+package org.reachline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Peer;
+
+final class ReplicatedStoreTest {
+    private static final byte[] VALUE = {4, 5, 6};
+
+    private final MemoryNetwork network = new MemoryNetwork();
+    private final List<Peer> peers = new ArrayList<>();
+    private final List<ReplicatedStore> stores = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() {
+        stores.forEach(ReplicatedStore::close);
+        network.close();
+    }
+
+    @Test
+    void aValueOutlivesTheMachineThatWroteIt() {
+        start("a", "a", "a", "b", "c");
+        IntStream.range(0, 10).forEach(index -> stores.getFirst().put(key(index), VALUE));
+
+        peers.subList(0, 3).forEach(peer -> network.leave(peer.name()));
+
+        IntStream.range(0, 10)
+                .forEach(index -> assertThat(stores.getLast().get(key(index))).contains(VALUE));
+        assertThat(stores.getLast().get(key(10))).isEmpty();
+    }
+
+    @Test
+    void aValueThatReachesOnlyOneMachineIsSeenByNobody() {
+        start("a", "a", "b");
+        network.leave("node2");
+
+        stores.getFirst().put(key(0), VALUE);
+
+        assertThat(stores.get(0).get(key(0))).isEmpty();
+        assertThat(stores.get(1).get(key(0))).isEmpty();
+    }
+
+    @Test
+    void onOneMachineTwoNodesSufficeAndADeadOneIsPassedOver() {
+        start("a", "a", "a");
+        network.leave("node2");
+
+        IntStream.range(0, 10).forEach(index -> stores.getFirst().put(key(index), VALUE));
+
+        IntStream.range(0, 10).forEach(index -> {
+            assertThat(disk("node0").get(key(index))).contains(VALUE);
+            assertThat(disk("node1").get(key(index))).contains(VALUE);
+        });
+    }
+
+    @Test
+    void silentHoldersCostAMiss() {
+        start("a", "b", "c");
+        network.isolate("node0");
+
+        assertThat(stores.getFirst().get(key(0))).isEmpty();
+    }
+
+    @Test
+    void aLoneNodeStoresForItself() {
+        start("a");
+        stores.getFirst().put(key(0), VALUE);
+        assertThat(stores.getFirst().get(key(0))).contains(VALUE);
+    }
+
+    private void start(String... machines) {
+        for (String machine : machines) {
+            Peer peer = new Peer("node" + peers.size(), "localhost", peers.size(), machine);
+            peers.add(peer);
+            stores.add(ReplicatedStore.start(network.join(peer), disk(peer.name()), () -> peers));
+        }
+    }
+
+    private FolderStore disk(String node) {
+        return new FolderStore(folder.resolve(node), FolderStore.DEFAULT_LIMIT_BYTES);
+    }
+
+    private static byte[] key(int index) {
+        return new byte[] {(byte) index};
+    }
+}

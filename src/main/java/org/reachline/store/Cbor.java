@@ -1,6 +1,6 @@
 package org.reachline.store;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;

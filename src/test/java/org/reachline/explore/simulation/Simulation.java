@@ -57,7 +57,7 @@ final class Simulation {
         this.task = task;
         random = new SplittableRandom(seed);
         timeline = new Timeline(random);
-        graphs = new PackedGraphs(task, Store.NONE);
+        graphs = new TightGraphs(new PackedGraphs(task, Store.NONE), Math.max(0, random.nextInt(-2, 3)));
         limits = new Limits(
                 8 << random.nextInt(5), 2 << random.nextInt(4), 16 << random.nextInt(5), 1 << random.nextInt(4));
         int machines = 1 + random.nextInt(nodeCount);

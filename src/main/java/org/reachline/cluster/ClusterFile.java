@@ -1,0 +1,65 @@
+package org.reachline.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.reachline.store.DurableFiles;
+import org.reachline.transport.Credentials;
+import org.reachline.transport.Peer;
+
+/**
+ * The connection file: all that a client or a new node needs to reach a cluster.
+ *
+ * @param catalog the catalog's members; one that is still up is enough
+ */
+public record ClusterFile(int version, List<Peer> catalog, Credentials credentials) {
+    private static final int VERSION = 1;
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build();
+
+    public ClusterFile {
+        checkArgument(version == VERSION, "version %s is not supported", version);
+        checkArgument(!catalog.isEmpty(), "a cluster needs at least one catalog member");
+        checkArgument(
+                catalog.stream().map(Peer::name).distinct().count() == catalog.size(),
+                "two catalog members have the same name");
+        catalog = List.copyOf(catalog);
+    }
+
+    /** Describes a new cluster, with a secret of its own. */
+    public static ClusterFile create(List<Peer> catalog) {
+        return new ClusterFile(VERSION, catalog, Credentials.generate());
+    }
+
+    /** Returns the port on which a catalog member serves HTTP: the one after that of its links. */
+    public static int apiPort(Peer member) {
+        return member.port() + 1;
+    }
+
+    public static ClusterFile read(Path file) throws IOException {
+        try {
+            return JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
+        } catch (JacksonException e) {
+            // The parser's own message may quote the secret.
+            String cause = e.getCause() instanceof IllegalArgumentException invalid ? ": " + invalid.getMessage() : "";
+            throw new IllegalArgumentException(file + " is not a Reachline connection file" + cause);
+        }
+    }
+
+    /** Replaces a file with one that only its owner can read. */
+    public void write(Path file) throws IOException {
+        DurableFiles.write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+    }
+
+    public ClusterFile withCatalog(List<Peer> members) {
+        return new ClusterFile(version, members, credentials);
+    }
+}

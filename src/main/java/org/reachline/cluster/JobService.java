@@ -1,0 +1,34 @@
+package org.reachline.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Result;
+
+/**
+ * The cluster's jobs. Thread-safe, linearizable, and the same on every catalog member.
+ *
+ * <p>Any future may fail with {@link UnavailableException}, and every call is then safe to repeat. A call that names a
+ * job may fail with {@link UnknownJobException}.
+ */
+public interface JobService {
+    /** Completes with the job's id once the job is durable, or fails with {@link RefusedException}. */
+    CompletableFuture<String> submit(Submission submission);
+
+    /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. */
+    CompletableFuture<Result> result(String job, Duration wait);
+
+    /** Ends a job, unless it has ended, and completes with its final result. */
+    CompletableFuture<Result> cancel(String job);
+
+    /** Lists the newest jobs, newest first. */
+    CompletableFuture<List<JobSummary>> jobs(int limit);
+
+    /** Returns a job as it was submitted. */
+    CompletableFuture<Submission> submission(String job);
+
+    CompletableFuture<ClusterStatus> status();
+
+    /** Returns the leader's metrics in the Prometheus text format. */
+    CompletableFuture<String> metrics();
+}

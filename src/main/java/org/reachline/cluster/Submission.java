@@ -1,0 +1,13 @@
+package org.reachline.cluster;
+
+import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
+
+/**
+ * A request to check one model.
+ *
+ * @param key is chosen by the client; all of an owner's submissions with one key make one job
+ * @param owner the user, for sharing the cluster fairly
+ * @param model what the result calls the model
+ */
+public record Submission(String key, String owner, String model, Sources sources, CheckOptions options) {}

@@ -1,0 +1,70 @@
+package org.reachline.cluster.jobs;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.reachline.catalog.Catalog;
+import org.reachline.explore.CheckpointLog;
+
+/**
+ * The checkpoint entries of every unfinished run, during one lead. One thread uses it.
+ *
+ * <p>Writes apply in order, so an entry may be handed to the next attempt before it is durable: what it points to is
+ * durable already.
+ */
+public final class CheckpointLedger {
+    private static final String PREFIX = "checkpoints/";
+
+    /** A run's entries, newest first, and the attempt that committed the newest. */
+    record Log(long attempt, List<byte[]> entries) {
+        static final Log EMPTY = new Log(0, List.of());
+    }
+
+    private final Catalog.Lead lead;
+    private final Map<String, Log> logs = new LinkedHashMap<>();
+
+    public CheckpointLedger(Catalog.Lead lead) {
+        this.lead = lead;
+        lead.scan(PREFIX)
+                .forEach((key, value) -> logs.put(key.substring(PREFIX.length()), Records.read(value, Log.class)));
+    }
+
+    /** Returns the runs that have entries. */
+    public Set<String> runs() {
+        return Collections.unmodifiableSet(logs.keySet());
+    }
+
+    public List<byte[]> entries(String run) {
+        return logs.getOrDefault(run, Log.EMPTY).entries();
+    }
+
+    /** Tells whether a later attempt than this one has committed. */
+    public boolean superseded(String run, long attempt) {
+        return logs.getOrDefault(run, Log.EMPTY).attempt() > attempt;
+    }
+
+    /** Adds an entry of the run's current attempt. A repeated entry is kept once. */
+    public CompletableFuture<Void> commit(String run, long attempt, byte[] entry) {
+        checkState(!superseded(run, attempt), "attempt %s of %s is stale", attempt, run);
+        Stream<byte[]> older = entries(run).stream().filter(other -> !Arrays.equals(other, entry));
+        Log log = new Log(
+                attempt,
+                Stream.concat(Stream.of(entry), older).limit(CheckpointLog.KEPT).toList());
+        logs.put(run, log);
+        return lead.write(Map.of(PREFIX + run, Records.write(log)), Set.of());
+    }
+
+    /** Drops a run's entries. If the write fails, the next leader finds them unclaimed and drops them. */
+    public void forget(String run) {
+        if (logs.remove(run) != null) {
+            var _ = lead.write(Map.of(), Set.of(PREFIX + run));
+        }
+    }
+}

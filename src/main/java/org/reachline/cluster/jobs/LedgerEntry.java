@@ -1,0 +1,36 @@
+package org.reachline.cluster.jobs;
+
+import java.util.concurrent.CompletableFuture;
+
+/** One job, and how far its writes have come. One thread uses it. */
+public final class LedgerEntry {
+    private final JobRecord job;
+    private final CompletableFuture<Void> accepted = new CompletableFuture<>();
+    private final CompletableFuture<EndRecord> ended = new CompletableFuture<>();
+    private boolean ending;
+
+    LedgerEntry(JobRecord job) {
+        this.job = job;
+    }
+
+    public JobRecord job() {
+        return job;
+    }
+
+    /** Completes when the job is durable. */
+    public CompletableFuture<Void> accepted() {
+        return accepted;
+    }
+
+    /** Completes when its result is durable. */
+    public CompletableFuture<EndRecord> ended() {
+        return ended;
+    }
+
+    /** Returns true only to the first caller, whose result is the job's. */
+    boolean claimEnding() {
+        boolean first = !ending;
+        ending = true;
+        return first;
+    }
+}

@@ -1,0 +1,160 @@
+package org.reachline.cluster.leader;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.reachline.catalog.Catalog;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.jobs.EndRecord;
+import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobRecord;
+import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.schedule.Lead;
+import org.reachline.cluster.schedule.Scheduler;
+import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers clients for the leader, on its thread. An answer that can go out of date is given only after a majority has
+ * confirmed the lead. A future may never complete if the lead ends.
+ */
+public final class Desk {
+    private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+
+    private final Lead lead;
+    private final JobLedger ledger;
+    private final Catalog.Lead catalog;
+    private final Supplier<List<Peer>> catalogMembers;
+    private final Scheduler scheduler;
+    private final Runnable onAdmission;
+
+    Desk(
+            Lead lead,
+            Catalog.Lead catalog,
+            Supplier<List<Peer>> catalogMembers,
+            Scheduler scheduler,
+            Runnable onAdmission) {
+        this.lead = lead;
+        this.ledger = lead.jobs();
+        this.catalog = catalog;
+        this.catalogMembers = catalogMembers;
+        this.scheduler = scheduler;
+        this.onAdmission = onAdmission;
+    }
+
+    /** Completes with the job's id once it is durable. */
+    public CompletableFuture<String> submit(JobSpec spec) {
+        boolean repeated = ledger.find(spec.id()).isPresent();
+        if (!repeated) {
+            requireNodes(spec.options().spread());
+        }
+        LedgerEntry entry = ledger.submit(spec);
+        return entry.accepted().thenApply(_ -> {
+            if (scheduler.admit(entry)) {
+                onAdmission.run();
+                lead.meters().counter("reachline.jobs.submitted").increment();
+                var _ = entry.ended().thenAccept(end -> recordEnd(entry.job(), end));
+            }
+            return spec.id();
+        });
+    }
+
+    /** Completes with true when a job has ended, or at once with false if it is not known. */
+    public CompletableFuture<Boolean> ended(String job) {
+        return ledger.find(job)
+                .map(entry -> entry.ended().thenApply(_ -> true))
+                .orElse(CompletableFuture.completedFuture(false));
+    }
+
+    /** Completes with a packed {@link Result}. */
+    public CompletableFuture<Packed> result(String job) {
+        Optional<LedgerEntry> ended =
+                ledger.find(job).filter(entry -> entry.ended().isDone());
+        return ended.isPresent()
+                ? CompletableFuture.completedFuture(result(ended.get()))
+                : confirmed(() -> result(entry(job)));
+    }
+
+    /** Completes with the packed {@link Result} that the job ended with. */
+    public CompletableFuture<Packed> cancel(String job) {
+        return confirmed(() -> entry(job)).thenCompose(entry -> {
+            ledger.abandon(entry, Status.CANCELLED, "cancelled by a user");
+            return entry.ended().thenApply(_ -> result(entry));
+        });
+    }
+
+    public CompletableFuture<List<JobView>> jobs(int limit) {
+        return confirmed(() -> ledger.newest().limit(limit).map(this::view).toList());
+    }
+
+    public CompletableFuture<JobSpec> spec(String job) {
+        return confirmed(() -> ledger.spec(entry(job).job()));
+    }
+
+    public CompletableFuture<ClusterStatus> status() {
+        return confirmed(() -> new ClusterStatus(
+                lead.self().name(),
+                catalogMembers.get().stream().map(Peer::name).toList(),
+                scheduler.nodes(),
+                scheduler.backlog(),
+                scheduler.progress()));
+    }
+
+    private void requireNodes(int spread) {
+        int nodes = spread == 0 ? 0 : scheduler.nodes().size();
+        if (spread > nodes) {
+            throw scheduler.settled()
+                    ? new RefusedException("--spread " + spread + " needs that many nodes, and " + nodes + " are up")
+                    : new UnavailableException("the nodes are still joining a new leader");
+        }
+    }
+
+    private void recordEnd(JobRecord job, EndRecord end) {
+        Duration took = Duration.ofMillis(end.endedMillis() - job.submittedMillis());
+        lead.meters()
+                .timer("reachline.jobs.ended", "status", end.status().word())
+                .record(took);
+        LOG.info("Job {} is {} after {} ms", job.id(), end.status().word(), took.toMillis());
+    }
+
+    private LedgerEntry entry(String job) {
+        return ledger.find(job).orElseThrow(() -> new UnknownJobException(job));
+    }
+
+    private Packed result(LedgerEntry entry) {
+        JobView view = view(entry);
+        return view.end() != null
+                ? ledger.result(entry.job())
+                : Packed.ofValue(new Result.Pending(view.model(), view.id(), view.status(), view.progress()));
+    }
+
+    private JobView view(LedgerEntry entry) {
+        JobRecord job = entry.job();
+        EndRecord end = entry.ended().isDone() ? entry.ended().join() : null;
+        Optional<Progress> progress = scheduler.progress(job.id());
+        Status open = progress.isPresent() ? Status.RUNNING : Status.QUEUED;
+        return new JobView(
+                job.id(),
+                job.model(),
+                job.owner(),
+                job.submittedMillis(),
+                end == null ? open : end.status(),
+                progress.orElse(Progress.NONE),
+                end);
+    }
+
+    private <T> CompletableFuture<T> confirmed(Supplier<T> read) {
+        return catalog.confirm().thenApplyAsync(_ -> read.get(), lead.environment());
+    }
+}

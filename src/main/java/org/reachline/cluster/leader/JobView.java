@@ -1,0 +1,29 @@
+package org.reachline.cluster.leader;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Status;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.jobs.EndRecord;
+import org.reachline.task.Progress;
+
+/**
+ * A job at one moment, with its large parts still packed.
+ *
+ * @param end is null until the job's result is durable
+ */
+public record JobView(
+        String id,
+        String model,
+        String owner,
+        long submittedMillis,
+        Status status,
+        Progress progress,
+        @Nullable EndRecord end) {
+    public JobSummary summary() {
+        List<JobSummary.Verdict> verdicts =
+                end == null ? List.of() : List.of(end.verdicts().unpack(JobSummary.Verdict[].class));
+        return new JobSummary(
+                id, model, owner, status, submittedMillis, end == null ? 0 : end.endedMillis(), progress, verdicts);
+    }
+}

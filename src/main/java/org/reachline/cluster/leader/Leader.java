@@ -1,0 +1,102 @@
+package org.reachline.cluster.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.reachline.catalog.Catalog;
+import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.schedule.Lead;
+import org.reachline.cluster.schedule.Scheduler;
+import org.reachline.transport.Peer;
+
+/**
+ * One term of leadership. It runs on its environment's thread, is deterministic, and is dropped when the term ends.
+ *
+ * <p>Call {@link #flush} after each batch of events, and {@link #tick} about ten times a second.
+ */
+public final class Leader {
+    /** Few enough that each node keeps its links to all of them, and enough to share a night's look-ups. */
+    private static final int STORE_NODES = 32;
+
+    private static final long HOUSEKEEPING_MILLIS = 500;
+
+    private final Lead lead;
+    private final Supplier<List<Peer>> catalogMembers;
+    private final Scheduler scheduler;
+    private final Sessions sessions;
+    private final Desk desk;
+    private long housekeepingAtMillis;
+    private boolean changed;
+
+    public Leader(
+            Peer self,
+            Catalog.Lead catalog,
+            Supplier<List<Peer>> catalogMembers,
+            Environment environment,
+            LedgerLimits limits,
+            MeterRegistry meters) {
+        JobLedger jobs = new JobLedger(catalog, environment, limits);
+        this.lead = new Lead(self, catalog.term(), environment, jobs, new CheckpointLedger(catalog), meters);
+        this.catalogMembers = catalogMembers;
+        this.scheduler = new Scheduler(lead);
+        this.sessions = new Sessions(lead, scheduler);
+        this.desk = new Desk(lead, catalog, catalogMembers, scheduler, () -> changed = true);
+        this.housekeepingAtMillis = environment.nowMillis();
+        Gauges.register(scheduler, meters);
+    }
+
+    public Desk desk() {
+        return desk;
+    }
+
+    public void receive(Packet.Seek seek) {
+        sessions.offer(seek);
+    }
+
+    public void receive(Packet.Reports reports) {
+        changed |= sessions.receive(reports);
+    }
+
+    /** Starts what the latest events allow, and sends the orders. */
+    public void flush() {
+        if (changed) {
+            changed = false;
+            scheduler.dispatch();
+        }
+        sessions.flush();
+    }
+
+    public void tick() {
+        sessions.tick();
+        scheduler.review();
+        changed = true;
+        long nowMillis = lead.environment().nowMillis();
+        if (nowMillis >= housekeepingAtMillis) {
+            housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
+            lead.jobs().forgetOldJobs();
+            sessions.publish(new Order.Directory(catalogMembers.get(), storeNodes()));
+        }
+    }
+
+    /** Chooses by a hash of the name, so that the choice outlasts restarts and changes little as nodes come and go. */
+    private List<Peer> storeNodes() {
+        SortedMap<Long, Peer> byHash = new TreeMap<>();
+        sessions.peers()
+                .forEach(peer -> byHash.put(
+                        Hashing.farmHashFingerprint64()
+                                .hashString(peer.name(), UTF_8)
+                                .asLong(),
+                        peer));
+        return byHash.values().stream().limit(STORE_NODES).toList();
+    }
+}

@@ -1,0 +1,165 @@
+package org.reachline.cluster.leader;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.reachline.cluster.protocol.Channel;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.Frame;
+import org.reachline.cluster.protocol.Heartbeats;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.schedule.Lead;
+import org.reachline.cluster.schedule.Scheduler;
+import org.reachline.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's sessions with its workers, at most one for each node. One thread uses it.
+ *
+ * <p>A session that has ended is never heard again, so a node that was given up must start a new one and say what it
+ * holds before anything that it reports counts.
+ */
+final class Sessions {
+    private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
+
+    /** When this many nodes and a quarter of all fall quiet together, the likelier cause is the leader's own load. */
+    private static final int MASS_SILENCE_NODES = 3;
+
+    private static final long MASS_SILENCE_MILLIS = 8_000;
+
+    /** A longer gap between two looks means that the leader itself stood still, which is held against no worker. */
+    private static final long STALL_MILLIS = 500;
+
+    private final Lead lead;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final Map<Long, Session> byNumber = new LinkedHashMap<>();
+    private final Map<String, Long> latestByNode = new HashMap<>();
+    private final Set<Session> withNews = new LinkedHashSet<>();
+    private Order.Directory directory = new Order.Directory(List.of(), List.of());
+    private long lastNumber;
+    private long lookedMillis;
+
+    private final class Session {
+        final Peer peer;
+        final Channel<Order> channel;
+        long heardMillis;
+
+        Session(Peer peer, long number) {
+            this.peer = peer;
+            this.channel = new Channel<>(number, Heartbeats.LEADER_MILLIS);
+        }
+
+        void send(Order order) {
+            channel.send(order);
+            withNews.add(this);
+        }
+
+        void flush() {
+            channel.flush(environment.nowMillis(), frame -> environment.send(peer, new Packet.Orders(frame)));
+        }
+    }
+
+    Sessions(Lead lead, Scheduler scheduler) {
+        this.lead = lead;
+        this.environment = lead.environment();
+        this.scheduler = scheduler;
+        this.lastNumber = lead.firstNumber();
+        this.lookedMillis = environment.nowMillis();
+    }
+
+    List<Peer> peers() {
+        return byNumber.values().stream().map(session -> session.peer).toList();
+    }
+
+    void offer(Packet.Seek seek) {
+        if (!byNumber.containsKey(seek.session())) {
+            environment.send(seek.worker(), new Packet.Offer(lead.self(), seek.session(), ++lastNumber));
+        }
+    }
+
+    /** Takes a worker's frame, and tells whether it held anything new. */
+    boolean receive(Packet.Reports reports) {
+        Frame<Report> frame = reports.frame();
+        if (!frame.messages().isEmpty() && frame.messages().getFirst() instanceof Report.Hello hello) {
+            open(frame.session(), hello);
+        }
+        Session session = byNumber.get(frame.session());
+        if (session == null) {
+            return false;
+        }
+        session.heardMillis = environment.nowMillis();
+        List<Report> news = session.channel.receive(frame, environment.nowMillis());
+        scheduler.hear(session.peer.name(), reports.vitals(), news);
+        return !news.isEmpty();
+    }
+
+    /** Tells every worker, and each that joins later, unless they know. */
+    void publish(Order.Directory latest) {
+        if (!latest.equals(directory)) {
+            directory = latest;
+            byNumber.values().forEach(session -> session.send(latest));
+        }
+    }
+
+    /** Sends the new orders. */
+    void flush() {
+        withNews.stream()
+                .filter(session -> byNumber.containsKey(session.channel.session()))
+                .forEach(Session::flush);
+        withNews.clear();
+    }
+
+    /** Gives up the silent workers, and sends the others their heartbeats and what they have not acknowledged. */
+    void tick() {
+        long nowMillis = environment.nowMillis();
+        long gapMillis = nowMillis - lookedMillis;
+        lookedMillis = nowMillis;
+        if (gapMillis > STALL_MILLIS) {
+            byNumber.values()
+                    .forEach(session -> session.heardMillis = Math.min(nowMillis, session.heardMillis + gapMillis));
+        }
+        int quiet = silentFor(Heartbeats.QUIET_MILLIS).size();
+        boolean massSilence = quiet >= MASS_SILENCE_NODES && quiet > byNumber.size() / 4;
+        for (Session session : silentFor(massSilence ? MASS_SILENCE_MILLIS : Heartbeats.DEAD_MILLIS)) {
+            close(session, "silent for " + (nowMillis - session.heardMillis) + " ms");
+        }
+        byNumber.values().forEach(Session::flush);
+    }
+
+    private List<Session> silentFor(long millis) {
+        long nowMillis = environment.nowMillis();
+        return byNumber.values().stream()
+                .filter(session -> nowMillis - session.heardMillis >= millis)
+                .toList();
+    }
+
+    private void open(long number, Report.Hello hello) {
+        String node = hello.peer().name();
+        long latest = latestByNode.getOrDefault(node, lead.firstNumber());
+        if (number <= latest || number > lastNumber) {
+            return;
+        }
+        Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
+        Session session = new Session(hello.peer(), number);
+        latestByNode.put(node, number);
+        byNumber.put(number, session);
+        session.send(directory);
+        scheduler.join(hello, session::send);
+        LOG.info("Node {} joined (threads: {}, memory: {} MiB)", node, hello.threads(), hello.memoryBytes() >> 20);
+    }
+
+    private void close(Session session, String cause) {
+        LOG.warn("Node {} is lost: {}", session.peer.name(), cause);
+        lead.meters().counter("reachline.nodes.lost").increment();
+        byNumber.remove(session.channel.session());
+        scheduler.leave(session.peer.name());
+    }
+}

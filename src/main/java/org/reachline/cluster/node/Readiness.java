@@ -1,0 +1,16 @@
+package org.reachline.cluster.node;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
+
+/** Asks nodes, from outside the cluster, whether they are ready for work. */
+public final class Readiness {
+    private Readiness() {}
+
+    /** Completes with whether the node is in session with the leader and, if it is a catalog member, has caught up. */
+    public static CompletableFuture<Boolean> of(Peer node, Transport transport) {
+        return new RemoteJobService(transport, () -> Optional.of(node)).ready().exceptionally(_ -> false);
+    }
+}

@@ -1,0 +1,130 @@
+package org.reachline.cluster.node;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.reachline.check.Result;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobService;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.leader.JobView;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Message;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.store.Cbor;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
+
+/**
+ * Passes each call to the leader, which may be this node. It does the packing and unpacking, so that the leader's
+ * thread does not.
+ */
+final class RemoteJobService implements JobService {
+    /** Bounds the time that a call can lose on a leader that has stopped. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
+
+    private static final int LONGEST_LABEL = 4_096;
+
+    private final Transport transport;
+    private final Supplier<Optional<Peer>> leader;
+
+    RemoteJobService(Transport transport, Supplier<Optional<Peer>> leader) {
+        this.transport = transport;
+        this.leader = leader;
+    }
+
+    @Override
+    public CompletableFuture<String> submit(Submission submission) {
+        JobSpec job = JobSpec.of(submission);
+        return objection(job)
+                .<CompletableFuture<String>>map(cause -> CompletableFuture.failedFuture(new RefusedException(cause)))
+                .orElseGet(() -> call(new Request.Submit(job), String.class));
+    }
+
+    @Override
+    public CompletableFuture<Result> result(String job, Duration wait) {
+        Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
+        return call(new Request.GetResult(job, now.toMillis()), now, Packed.class)
+                .thenApply(packed -> packed.unpack(Result.class))
+                .thenCompose(result -> result instanceof Result.Pending && !now.equals(wait)
+                        ? result(job, wait.minus(now))
+                        : CompletableFuture.completedFuture(result));
+    }
+
+    @Override
+    public CompletableFuture<Result> cancel(String job) {
+        return call(new Request.Cancel(job), Packed.class).thenApply(packed -> packed.unpack(Result.class));
+    }
+
+    @Override
+    public CompletableFuture<List<JobSummary>> jobs(int limit) {
+        return call(new Request.ListJobs(Math.max(0, limit)), JobView[].class)
+                .thenApply(views -> Arrays.stream(views).map(JobView::summary).toList());
+    }
+
+    @Override
+    public CompletableFuture<Submission> submission(String job) {
+        return call(new Request.GetSpec(job), JobSpec.class).thenApply(JobSpec::unpack);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return call(new Request.GetStatus(), ClusterStatus.class);
+    }
+
+    @Override
+    public CompletableFuture<String> metrics() {
+        return call(new Request.GetMetrics(), String.class);
+    }
+
+    /** Asks whether the node is in session with the leader and, if it is a catalog member, has caught up. */
+    CompletableFuture<Boolean> ready() {
+        return call(new Request.IsReady(), Boolean.class);
+    }
+
+    private static Optional<String> objection(JobSpec job) {
+        CheckOptions options = job.options();
+        if (job.size() > Message.MAX_CARGO_BYTES) {
+            return Optional.of(
+                    "the model's files take more than " + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed");
+        }
+        if (Stream.of(job.key(), job.owner(), job.model())
+                .anyMatch(label -> label.isEmpty() || label.length() > LONGEST_LABEL)) {
+            return Optional.of(
+                    "a job's key, owner and model name must each have 1 to " + LONGEST_LABEL + " characters");
+        }
+        if (options.spread() < 0 || options.maxStates() <= 0 || options.checkpointMillis() <= 0) {
+            return Optional.of(
+                    "the state limit and the checkpoint interval must be positive, and the spread not negative");
+        }
+        return Optional.empty();
+    }
+
+    private <T> CompletableFuture<T> call(Request request, Class<T> type) {
+        return call(request, Duration.ZERO, type);
+    }
+
+    private <T> CompletableFuture<T> call(Request request, Duration wait, Class<T> type) {
+        Optional<Peer> to = leader.get();
+        if (to.isEmpty()) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("the catalog has no leader; a majority of its members must be up"));
+        }
+        return transport
+                .call(to.get(), Topic.SCHEDULE, Cbor.write(request), wait.plus(RequestServer.TIME_LIMIT))
+                .exceptionally(_ -> {
+                    throw new UnavailableException("the leader " + to.get().name() + " does not answer");
+                })
+                .thenApplyAsync(bytes -> Cbor.read(bytes, Response.class).value(type));
+    }
+}

@@ -1,0 +1,25 @@
+package org.reachline.cluster.node;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.reachline.cluster.protocol.JobSpec;
+
+/** A client's call on its way to the leader. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Request {
+    record Submit(JobSpec job) implements Request {}
+
+    record GetResult(String job, long waitMillis) implements Request {}
+
+    record Cancel(String job) implements Request {}
+
+    record ListJobs(int limit) implements Request {}
+
+    record GetSpec(String job) implements Request {}
+
+    record GetStatus() implements Request {}
+
+    record GetMetrics() implements Request {}
+
+    /** The one request that any node answers itself. */
+    record IsReady() implements Request {}
+}

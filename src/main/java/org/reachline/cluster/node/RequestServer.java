@@ -1,0 +1,71 @@
+package org.reachline.cluster.node;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.leader.Desk;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.store.Cbor;
+
+/** Takes requests from the transport to this node's roles. Thread-safe. Every request is answered within a time limit. */
+final class RequestServer {
+    /** How long the leader has for a request, beyond the wait that it asks for. */
+    static final Duration TIME_LIMIT = Duration.ofSeconds(5);
+
+    private static final int MOST_OPEN_REQUESTS = 20_000;
+
+    private final EventLoop loop;
+    private final Roles roles;
+    private final BooleanSupplier catalogReady;
+    private final AtomicInteger open = new AtomicInteger();
+
+    RequestServer(EventLoop loop, Roles roles, BooleanSupplier catalogReady) {
+        this.loop = loop;
+        this.roles = roles;
+        this.catalogReady = catalogReady;
+    }
+
+    CompletableFuture<byte[]> serve(byte[] payload) {
+        boolean overloaded = open.incrementAndGet() > MOST_OPEN_REQUESTS || loop.overloaded();
+        CompletableFuture<?> value = overloaded
+                ? CompletableFuture.failedFuture(new UnavailableException("the leader is overloaded"))
+                : CompletableFuture.completedFuture(payload)
+                        .thenComposeAsync(bytes -> answer(Cbor.read(bytes, Request.class)), loop);
+        return value.thenApply(Response::of).exceptionally(Response::ofFailure).thenApply(response -> {
+            open.decrementAndGet();
+            return Cbor.write(response);
+        });
+    }
+
+    private CompletableFuture<?> answer(Request request) {
+        return switch (request) {
+            case Request.Submit(JobSpec job) -> atDesk(desk -> desk.submit(job));
+            case Request.GetResult(String job, long waitMillis) ->
+                term().leader()
+                        .desk()
+                        .ended(job)
+                        .completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS)
+                        .thenComposeAsync(_ -> atDesk(desk -> desk.result(job)), loop);
+            case Request.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
+            case Request.ListJobs(int limit) -> atDesk(desk -> desk.jobs(limit));
+            case Request.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
+            case Request.GetStatus _ -> atDesk(Desk::status);
+            case Request.GetMetrics _ ->
+                CompletableFuture.completedFuture(term().meters().scrape());
+            case Request.IsReady _ ->
+                CompletableFuture.completedFuture(roles.leader().isPresent() && catalogReady.getAsBoolean());
+        };
+    }
+
+    private <T> CompletableFuture<T> atDesk(Function<Desk, CompletableFuture<T>> call) {
+        return call.apply(term().leader().desk()).orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private Roles.Term term() {
+        return roles.term().orElseThrow(() -> new UnavailableException("the cluster is choosing a leader"));
+    }
+}

@@ -1,0 +1,45 @@
+package org.reachline.cluster.node;
+
+import java.util.Objects;
+import org.reachline.check.Failures;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.store.Cbor;
+
+/** The answer to a {@link Request}: a value, or else what the exception that stands for it says. */
+record Response(Kind kind, byte[] body) {
+    enum Kind {
+        VALUE,
+        REFUSED,
+        UNKNOWN_JOB,
+        UNAVAILABLE
+    }
+
+    static Response of(Object value) {
+        return new Response(Kind.VALUE, Cbor.write(value));
+    }
+
+    static Response ofFailure(Throwable failure) {
+        return switch (Failures.cause(failure)) {
+            case RefusedException refused ->
+                new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
+            case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(unknown.job()));
+            case Throwable other ->
+                new Response(
+                        Kind.UNAVAILABLE,
+                        Cbor.write(
+                                Objects.requireNonNullElse(other.getMessage(), "the leader did not answer in time")));
+        };
+    }
+
+    /** Returns the value, or throws the exception. */
+    <T> T value(Class<T> type) {
+        return switch (kind) {
+            case VALUE -> Cbor.read(body, type);
+            case REFUSED -> throw new RefusedException(Cbor.read(body, String.class));
+            case UNKNOWN_JOB -> throw new UnknownJobException(Cbor.read(body, String.class));
+            case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));
+        };
+    }
+}

@@ -1,0 +1,88 @@
+package org.reachline.cluster.node;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Optional;
+import org.reachline.catalog.Catalog;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.leader.Leader;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.worker.Worker;
+import org.reachline.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's two roles: always a worker, and the leader for as long as it leads the catalog. It runs on its environment's
+ * thread and is deterministic.
+ */
+final class Roles {
+    private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+
+    /** The present term of leadership. */
+    record Term(Catalog.Lead lead, Leader leader, PrometheusMeterRegistry meters) {}
+
+    private final Peer self;
+    private final Catalog catalog;
+    private final Worker worker;
+    private final Environment environment;
+    private final LedgerLimits limits;
+    private Optional<Term> term = Optional.empty();
+
+    Roles(Peer self, Catalog catalog, Worker worker, Environment environment, LedgerLimits limits) {
+        this.self = self;
+        this.catalog = catalog;
+        this.worker = worker;
+        this.environment = environment;
+        this.limits = limits;
+    }
+
+    Optional<Term> term() {
+        return term;
+    }
+
+    /** Returns the leader that this node's worker is in session with. */
+    Optional<Peer> leader() {
+        return worker.leader();
+    }
+
+    void receive(Packet packet) {
+        switch (packet) {
+            case Packet.Seek seek -> term.ifPresentOrElse(held -> held.leader().receive(seek), () -> forward(seek));
+            case Packet.Reports reports -> term.ifPresent(held -> held.leader().receive(reports));
+            case Packet.Offer offer -> worker.receive(offer);
+            case Packet.Orders orders -> worker.receive(orders);
+        }
+    }
+
+    /** Is called about ten times a second. */
+    void tick() {
+        if (term.filter(held -> held.lead().ended().isDone()).isPresent()) {
+            LOG.warn("No longer leading");
+            term = Optional.empty();
+        }
+        term = term.or(
+                () -> catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::begin));
+        term.ifPresent(held -> held.leader().tick());
+    }
+
+    /** Is called after each batch of events, and after each tick. */
+    void flush() {
+        term.ifPresent(held -> held.leader().flush());
+        worker.flush();
+    }
+
+    private Term begin(Catalog.Lead lead) {
+        LOG.info("Leading in term {}", lead.term());
+        PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        return new Term(lead, new Leader(self, lead, catalog::members, environment, limits, meters), meters);
+    }
+
+    private void forward(Packet.Seek seek) {
+        catalog.leader()
+                .or(worker::leader)
+                .filter(_ -> !seek.forwarded())
+                .ifPresent(leader -> environment.send(leader, new Packet.Seek(seek.worker(), seek.session(), true)));
+    }
+}

@@ -1,0 +1,51 @@
+package org.reachline.cluster.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.reachline.transport.Peer;
+
+/** What the leader tells a worker. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Order extends Message {
+    /** Names the catalog's members, and the nodes that hold the store. */
+    record Directory(List<Peer> catalog, List<Peer> store) implements Order {}
+
+    /** Split this job into tasks, ask for their answers, and report its result. */
+    record Drive(JobSpec job) implements Order {
+        @Override
+        public int cargoBytes() {
+            return job.size();
+        }
+    }
+
+    /** The last word on a task that a job asked for. It is {@code shared} if another job's work gave it. */
+    record Reply(String job, String run, TaskEnding ending, boolean shared) implements Order {
+        @Override
+        public int cargoBytes() {
+            return ending.size();
+        }
+    }
+
+    /** Stop driving a job, and forget it. */
+    record DropJob(String job) implements Order {}
+
+    /** Coordinate an attempt, from the newest of these checkpoints that is whole. */
+    record Start(AttemptSpec attempt, List<byte[]> checkpoints) implements Order {
+        @Override
+        public int cargoBytes() {
+            return attempt.task().task().size();
+        }
+    }
+
+    /** End an attempt at a checkpoint. */
+    record Suspend(long attempt) implements Order {}
+
+    /** An attempt's checkpoint of this index is durable. */
+    record Committed(long attempt, int index) implements Order {}
+
+    /** End this node's part in an attempt at once, and forget it. */
+    record DropAttempt(String run, long attempt) implements Order {}
+
+    /** Delete the files of these runs. */
+    record Discard(List<String> runs) implements Order {}
+}

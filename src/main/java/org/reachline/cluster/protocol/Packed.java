@@ -1,0 +1,27 @@
+package org.reachline.cluster.protocol;
+
+import com.github.luben.zstd.Zstd;
+import org.reachline.store.Cbor;
+
+/** Compressed bytes that the leader stores and passes on without opening them. */
+public record Packed(byte[] bytes) {
+    public static Packed of(byte[] plain) {
+        return new Packed(Zstd.compress(plain));
+    }
+
+    public static Packed ofValue(Object value) {
+        return of(Cbor.write(value));
+    }
+
+    public byte[] unpack() {
+        return Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes)));
+    }
+
+    public <T> T unpack(Class<T> type) {
+        return Cbor.read(unpack(), type);
+    }
+
+    public int size() {
+        return bytes.length;
+    }
+}

@@ -1,0 +1,70 @@
+package org.reachline.cluster.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.reachline.transport.Peer;
+
+/**
+ * What a worker tells the leader. It opens each session with a {@link Hello}, and then repeats all that it has said of
+ * the jobs and attempts that it still holds.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Report extends Message {
+    /** What counts only from the job's driver. */
+    sealed interface OfJob extends Report {
+        String job();
+    }
+
+    /** What an attempt's coordinator says. */
+    sealed interface OfAttempt extends Report {}
+
+    /** Who the worker is, and what it offers. */
+    record Hello(Peer peer, int threads, long memoryBytes) implements Report {}
+
+    /** It was given this job in an earlier session. */
+    record Driving(String job) implements Report {}
+
+    /** A job may need this task's answer. */
+    record Ask(String job, TaskSpec task) implements OfJob {
+        @Override
+        public int cargoBytes() {
+            return task.task().size();
+        }
+    }
+
+    /** A job cannot end without this answer. */
+    record Confirm(String job, String run) implements OfJob {}
+
+    /** A job no longer needs this answer. */
+    record Withdraw(String job, String run) implements OfJob {}
+
+    /** A job has its result. */
+    record JobEnded(String job, JobEnding ending) implements OfJob {
+        @Override
+        public int cargoBytes() {
+            return ending.size();
+        }
+    }
+
+    /** It was given this attempt in an earlier session. */
+    record Running(AttemptSpec attempt) implements OfAttempt {
+        @Override
+        public int cargoBytes() {
+            return attempt.task().task().size();
+        }
+    }
+
+    /** Make this checkpoint entry durable. An attempt counts its checkpoints from 0. */
+    record Commit(String run, long attempt, int index, byte[] entry) implements OfAttempt {}
+
+    /** An attempt is over. */
+    record AttemptEnded(String run, long attempt, TaskEnding ending) implements OfAttempt {
+        @Override
+        public int cargoBytes() {
+            return ending.size();
+        }
+    }
+
+    /** It has files of these runs. */
+    record Holding(List<String> runs) implements Report {}
+}

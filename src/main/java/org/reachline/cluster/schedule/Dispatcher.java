@@ -1,0 +1,116 @@
+package org.reachline.cluster.schedule;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Gives free cores to the queue, in its order, and sizes each group.
+ *
+ * <p>A core explores fastest alone, so a group is only as large as it must be for its memory, and to end well before
+ * the rest of the work does. While the first in the queue gathers its group, no later run takes a core.
+ */
+final class Dispatcher {
+    private static final long BYTES_PER_STATE = 24;
+
+    /** Two cores that exchange states gain too little over one. */
+    private static final int SMALLEST_GROUP = 3;
+
+    /** After this long at the front, a run makes do with half of the cores that it wants. */
+    private static final long PATIENCE_MILLIS = 1_000;
+
+    /** How long a run that needs most of the cluster gives way to other jobs. */
+    private static final long GIVE_WAY_MILLIS = 600_000;
+
+    private final Fleet fleet;
+    private final Waiting waiting;
+    private final Attempts attempts;
+    private double outstandingStates;
+    private OptionalLong blockedSinceMillis = OptionalLong.empty();
+
+    Dispatcher(Fleet fleet, Waiting waiting, Attempts attempts) {
+        this.fleet = fleet;
+        this.waiting = waiting;
+        this.attempts = attempts;
+    }
+
+    /** Updates the total that each run's share of the cluster is worked out from. */
+    void weigh(Collection<Run> runs) {
+        outstandingStates = runs.stream()
+                .mapToDouble(run -> Math.max(run.size(), Run.STATES_FOR_ONE_CORE))
+                .sum();
+    }
+
+    /** Returns for how long runs have waited with none of them starting. */
+    long blockedMillis(long nowMillis) {
+        return nowMillis - blockedSinceMillis.orElse(nowMillis);
+    }
+
+    void dispatch(List<Host> usable, long nowMillis) {
+        FairQueue queue = waiting.queue();
+        while (!queue.isEmpty() && !usable.isEmpty()) {
+            FairQueue.Claim claim = queue.first();
+            Run run = claim.run();
+            if (givesWay(claim, usable, nowMillis)) {
+                waiting.pause(run, nowMillis + PATIENCE_MILLIS);
+                continue;
+            }
+            List<Seat> seats = place(run, Placement.inTurn(usable, run.setbacks.turn()), nowMillis);
+            if (seats.isEmpty()) {
+                blockedSinceMillis = OptionalLong.of(blockedSinceMillis.orElse(nowMillis));
+                return;
+            }
+            blockedSinceMillis = OptionalLong.empty();
+            attempts.start(claim, seats, false, usable);
+        }
+        blockedSinceMillis = OptionalLong.empty();
+    }
+
+    private boolean givesWay(FairQueue.Claim claim, List<Host> usable, long nowMillis) {
+        Run run = claim.run();
+        return run.setbacks.wholeNodes() > Math.ceilDiv(usable.size(), 2)
+                && waiting.queue().hasJobOtherThan(claim.job())
+                && nowMillis - run.queuedMillis < GIVE_WAY_MILLIS;
+    }
+
+    private List<Seat> place(Run run, List<Host> hosts, long nowMillis) {
+        int wholeNodes = run.setbacks.wholeNodes();
+        if (run.spread() > 0) {
+            int nodes = Math.min(
+                    run.spread(),
+                    run.setbacks.any() ? fleet.withDisk().size() : fleet.all().size());
+            return Placement.onExactly(
+                    Placement.inTurn(fleet.responsive(nowMillis), run.setbacks.turn()), nodes, wholeNodes > 0);
+        }
+        if (hosts.stream().noneMatch(host -> host.freeCores() > 0)) {
+            return List.of();
+        }
+        int totalCores = hosts.stream().mapToInt(Host::cores).sum();
+        int wanted = wantedCores(run, totalCores, nowMillis);
+        List<Seat> seats = wholeNodes > 0
+                ? Placement.onWholeNodes(hosts, wanted, Math.min(wholeNodes, fleet.largestGroup()))
+                : Placement.onFreeCores(hosts, wanted, Math.min(wanted, nodesForMemory(run, hosts)));
+        int found = seats.stream().mapToInt(Seat::threads).sum();
+        int enough = run.attempted || blockedMillis(nowMillis) >= PATIENCE_MILLIS ? Math.ceilDiv(wanted, 2) : wanted;
+        return found >= enough ? seats : List.of();
+    }
+
+    private int wantedCores(Run run, int totalCores, long nowMillis) {
+        if (run.composeOnly()) {
+            return 1;
+        }
+        double cores = run.promisedCores;
+        if (cores == 0) {
+            double share = 2.0 * totalCores * run.size() / Math.max(1, outstandingStates);
+            double useful = (double) run.size() / Run.STATES_FOR_ONE_CORE;
+            cores = Math.min(useful, waiting.size() > 1 ? Math.min(share, totalCores / 2.0) : share);
+            cores = cores < SMALLEST_GROUP ? 1 : cores;
+        }
+        return (int) Math.min(cores, Math.min(totalCores, run.setbacks.mostCores(nowMillis)));
+    }
+
+    private static int nodesForMemory(Run run, List<Host> hosts) {
+        long smallestBytes = hosts.stream().mapToLong(Host::memoryBytes).min().orElseThrow();
+        return Math.clamp(Math.ceilDiv(run.size(), Math.max(1, smallestBytes / BYTES_PER_STATE)), 1, hosts.size());
+    }
+}

@@ -1,0 +1,121 @@
+package org.reachline.cluster.schedule;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.reachline.check.Status;
+import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.Order;
+
+/** The unfinished jobs, and which worker drives each. The owner with the fewest driven jobs goes first. */
+final class Drivers {
+    /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
+    private static final int JOBS_PER_NODE = 16;
+
+    private static final int MOST_LOST_DRIVERS = 30;
+
+    private static final Comparator<Host> LEAST_BUSY =
+            Comparator.<Host>comparingInt(host -> host.driven.size()).thenComparingInt(host -> -host.freeCores());
+
+    private final JobLedger ledger;
+    private final Map<String, Job> jobs = new LinkedHashMap<>();
+    private final Map<String, Owner> owners = new LinkedHashMap<>();
+    private int undriven;
+
+    Drivers(JobLedger ledger) {
+        this.ledger = ledger;
+    }
+
+    Optional<Job> find(String id) {
+        return Optional.ofNullable(jobs.get(id));
+    }
+
+    int undriven() {
+        return undriven;
+    }
+
+    int driven() {
+        return jobs.size() - undriven;
+    }
+
+    Job add(LedgerEntry entry) {
+        Owner owner = owners.computeIfAbsent(entry.job().owner(), _ -> new Owner());
+        Job job = new Job(entry, owner);
+        jobs.put(job.id(), job);
+        owner.jobs++;
+        owner.undriven.addLast(job);
+        undriven++;
+        return job;
+    }
+
+    void remove(Job job) {
+        Host driver = job.driver;
+        if (driver != null) {
+            driver.send(new Order.DropJob(job.id()));
+            unassign(job, driver);
+        }
+        job.owner.undriven.remove(job);
+        undriven--;
+        jobs.remove(job.id());
+        if (--job.owner.jobs == 0) {
+            owners.remove(job.entry.job().owner());
+        }
+    }
+
+    /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended or has another driver. */
+    void adopt(Host host, String id) {
+        find(id).filter(job -> job.driver == null)
+                .ifPresentOrElse(job -> assign(job, host), () -> host.send(new Order.DropJob(id)));
+    }
+
+    void dispatch(List<Host> usable) {
+        while (undriven > 0 && !usable.isEmpty()) {
+            Owner owner = owners.values().stream()
+                    .filter(candidate -> !candidate.undriven.isEmpty())
+                    .min(Comparator.<Owner>comparingInt(candidate -> candidate.drivenJobs)
+                            .thenComparingLong(
+                                    candidate -> candidate.undriven.getFirst().sequence()))
+                    .orElseThrow();
+            Host host = Collections.min(usable, LEAST_BUSY);
+            if (host.driven.size() >= (owner.drivenJobs == 0 ? 2 * JOBS_PER_NODE : JOBS_PER_NODE)) {
+                return;
+            }
+            Job job = owner.undriven.getFirst();
+            assign(job, host);
+            host.send(new Order.Drive(ledger.spec(job.entry.job())));
+        }
+    }
+
+    /** Puts the jobs of a node that is gone at the front of their owners' queues. */
+    void lose(Host host) {
+        for (Job job : List.copyOf(host.driven).reversed()) {
+            unassign(job, host);
+            if (++job.lostDrivers == MOST_LOST_DRIVERS) {
+                ledger.abandon(
+                        job.entry,
+                        Status.FAILED,
+                        "gave up after " + MOST_LOST_DRIVERS + " nodes were lost while they ran this job");
+            }
+        }
+    }
+
+    private void assign(Job job, Host host) {
+        job.owner.undriven.remove(job);
+        job.owner.drivenJobs++;
+        job.driver = host;
+        host.driven.add(job);
+        undriven--;
+    }
+
+    private void unassign(Job job, Host host) {
+        job.owner.undriven.addFirst(job);
+        job.owner.drivenJobs--;
+        job.driver = null;
+        host.driven.remove(job);
+        undriven++;
+    }
+}

@@ -1,0 +1,87 @@
+package org.reachline.cluster.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.transport.Peer;
+
+/** The workers in session, and which of them may be given work. */
+final class Fleet {
+    /** From this many nodes on, the leader does nothing but lead. */
+    private static final int DEDICATED_LEADER_NODES = 24;
+
+    private static final int SPARES = 3;
+
+    private final String leader;
+    private final SortedMap<String, Host> hosts = new TreeMap<>();
+
+    Fleet(String leader) {
+        this.leader = leader;
+    }
+
+    void add(Host host) {
+        hosts.put(host.peer().name(), host);
+    }
+
+    Host remove(String name) {
+        return requireNonNull(hosts.remove(name));
+    }
+
+    Optional<Host> find(String name) {
+        return Optional.ofNullable(hosts.get(name));
+    }
+
+    Collection<Host> all() {
+        return hosts.values();
+    }
+
+    /** Returns those that have been heard just now. */
+    List<Host> responsive(long nowMillis) {
+        return all().stream().filter(host -> host.responsive(nowMillis)).toList();
+    }
+
+    /** Returns those that should get work, in a steady order. */
+    List<Host> usable(long nowMillis) {
+        return withDisk().stream()
+                .filter(host -> works(host) && host.responsive(nowMillis))
+                .toList();
+    }
+
+    /** Returns those whose disk has room, or all if none has. */
+    List<Host> withDisk() {
+        List<Host> roomy = all().stream().filter(Host::hasDisk).toList();
+        return roomy.isEmpty() ? List.copyOf(all()) : roomy;
+    }
+
+    /** Returns the size of the largest group that can be had once every silent node has spoken or been given up. */
+    int largestGroup() {
+        return (int) withDisk().stream().filter(this::works).count();
+    }
+
+    /** Picks nodes outside a group for copies of its checkpoints, from other machines if there are any. */
+    List<Peer> spares(List<Seat> seats, List<Host> usable, int turn) {
+        Set<Host> members = seats.stream().map(Seat::host).collect(Collectors.toSet());
+        String machine = seats.getFirst().host().peer().machine();
+        List<Peer> elsewhere = new ArrayList<>();
+        List<Peer> nearby = new ArrayList<>();
+        for (int step = 0; step < usable.size() && elsewhere.size() < SPARES; step++) {
+            Host host = usable.get(Math.floorMod(turn + step, usable.size()));
+            if (!members.contains(host)) {
+                (host.peer().machine().equals(machine) ? nearby : elsewhere).add(host.peer());
+            }
+        }
+        return Stream.concat(elsewhere.stream(), nearby.stream()).limit(SPARES).toList();
+    }
+
+    private boolean works(Host host) {
+        return hosts.size() < DEDICATED_LEADER_NODES || !host.peer().name().equals(leader);
+    }
+}

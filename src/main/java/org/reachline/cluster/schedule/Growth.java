@@ -1,0 +1,87 @@
+package org.reachline.cluster.schedule;
+
+import java.util.Comparator;
+import java.util.List;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+
+/** Gives idle cores to the attempts that are still running when nothing waits, by moving them to larger groups. */
+final class Growth {
+    private static final long FIRST_MOVE_MILLIS = 300;
+
+    /** The least age of an attempt that has been moved before, or that composition may still overtake. */
+    private static final long LATER_MOVE_MILLIS = 3_000;
+
+    /** An attempt this old is worth moving for half as many cores again; a younger one only for twice as many. */
+    private static final long LONG_MILLIS = 10_000;
+
+    private static final int SMALLEST_GROUP = 4;
+    private static final long LEAST_FRONTIER = 2_000;
+    private static final long FRONTIER_PER_CORE = 200;
+
+    /** With no more states than this for each new core, starting over is quicker than a checkpoint. */
+    private static final long REDONE_STATES_PER_CORE = 250_000;
+
+    private final Attempts attempts;
+
+    Growth(Attempts attempts) {
+        this.attempts = attempts;
+    }
+
+    void grow(List<Host> usable, long nowMillis) {
+        int totalCores = usable.stream().mapToInt(Host::cores).sum();
+        int freeCores = usable.stream().mapToInt(Host::freeCores).sum()
+                - attempts.all().stream()
+                        .mapToInt(attempt -> Math.max(0, attempt.run.promisedCores - attempt.cores))
+                        .sum();
+        double allRemaining =
+                attempts.all().stream().mapToDouble(Growth::remainingStates).sum();
+        List<Attempt> ripe = attempts.all().stream()
+                .filter(attempt -> ripe(attempt, nowMillis))
+                .sorted(Comparator.comparingLong(Growth::remainingStates).reversed())
+                .toList();
+        for (Attempt attempt : ripe) {
+            int share = (int) Math.round(totalCores * (remainingStates(attempt) / allRemaining));
+            int cores = Math.min(
+                    Math.min(Math.max(share, SMALLEST_GROUP * attempt.cores), attempt.cores + freeCores),
+                    Math.min(usefulCores(attempt.progress), attempt.run.setbacks.mostCores(nowMillis)));
+            double leastGain = nowMillis - attempt.startedMillis < LONG_MILLIS ? 2 : 1.5;
+            if (cores >= leastGain * attempt.cores && cores >= Math.min(SMALLEST_GROUP, totalCores)) {
+                freeCores -= cores - attempt.cores;
+                move(attempt, cores, nowMillis);
+            }
+        }
+    }
+
+    private void move(Attempt attempt, int cores, long nowMillis) {
+        attempt.run.promisedCores = cores;
+        if (attempt.progress.states() <= cores * REDONE_STATES_PER_CORE) {
+            attempts.requeue(attempt);
+        } else {
+            attempt.suspend(nowMillis);
+        }
+    }
+
+    private static boolean ripe(Attempt attempt, long nowMillis) {
+        CheckOptions options = attempt.run.spec.options();
+        boolean onlyExplores = !options.reuse() || options.method() == CheckOptions.Method.EXPLORE;
+        long leastAgeMillis = attempt.cores == 1 && onlyExplores ? FIRST_MOVE_MILLIS : LATER_MOVE_MILLIS;
+        return !attempt.suspended()
+                && attempt.run.spread() == 0
+                && attempt.progress.frontier() >= LEAST_FRONTIER
+                && nowMillis - attempt.startedMillis >= leastAgeMillis;
+    }
+
+    /** With nothing better to go by, a run is taken to have as much ahead of it as behind it. */
+    private static long remainingStates(Attempt attempt) {
+        long states = attempt.progress.states();
+        long expected = attempt.run.spec.expectedStates();
+        return Math.max(Run.STATES_FOR_ONE_CORE, expected > states ? expected - states : states);
+    }
+
+    /** A narrow graph cannot keep many cores busy, but one whose frontier is much of its states is still widening. */
+    private static int usefulCores(Progress progress) {
+        boolean widening = 8 * progress.frontier() >= progress.states();
+        return widening ? Integer.MAX_VALUE : Math.clamp(progress.frontier() / FRONTIER_PER_CORE, 1, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,71 @@
+package org.reachline.cluster.schedule;
+
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.protocol.Heartbeats;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Vitals;
+import org.reachline.transport.Peer;
+
+/** A worker in session, and what it has been given. */
+final class Host {
+    /** With less free disk than this a node cannot be trusted with a checkpoint. */
+    private static final long LEAST_DISK_BYTES = 64 << 20;
+
+    private final Report.Hello hello;
+    private final Consumer<Order> orders;
+    final Set<Attempt> attempts = new LinkedHashSet<>();
+    final Set<Job> driven = new LinkedHashSet<>();
+    Vitals vitals = new Vitals(0, Long.MAX_VALUE, Map.of());
+    long heardMillis;
+
+    /** The cores that attempts hold. Trials hold none. */
+    int heldCores;
+
+    int trials;
+
+    /** Whether its latest task took so little time that another should always be waiting on it. */
+    boolean brisk;
+
+    Host(Report.Hello hello, Consumer<Order> orders) {
+        this.hello = hello;
+        this.orders = orders;
+    }
+
+    Peer peer() {
+        return hello.peer();
+    }
+
+    int cores() {
+        return hello.threads();
+    }
+
+    int freeCores() {
+        return Math.max(0, cores() - heldCores);
+    }
+
+    long memoryBytes() {
+        return hello.memoryBytes();
+    }
+
+    boolean responsive(long nowMillis) {
+        return nowMillis - heardMillis < Heartbeats.QUIET_MILLIS;
+    }
+
+    boolean hasDisk() {
+        return vitals.freeDiskBytes() >= LEAST_DISK_BYTES;
+    }
+
+    void send(Order order) {
+        orders.accept(order);
+    }
+
+    ClusterStatus.NodeStatus status() {
+        return new ClusterStatus.NodeStatus(
+                peer(), cores(), heldCores + trials, memoryBytes(), vitals.usedMemoryBytes(), vitals.freeDiskBytes());
+    }
+}

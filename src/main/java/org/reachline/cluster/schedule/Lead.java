@@ -1,0 +1,21 @@
+package org.reachline.cluster.schedule;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.transport.Peer;
+
+/** What a scheduler works with during one term of leadership. */
+public record Lead(
+        Peer self,
+        long term,
+        Environment environment,
+        JobLedger jobs,
+        CheckpointLedger checkpoints,
+        MeterRegistry meters) {
+    /** Returns a number above all that earlier terms counted to, for numbering sessions and attempts. */
+    public long firstNumber() {
+        return term << Integer.SIZE;
+    }
+}

@@ -1,0 +1,66 @@
+package org.reachline.cluster.schedule;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Chooses the nodes of an attempt. An empty list of seats means that there is no room yet. */
+final class Placement {
+    /** How many attempts beyond its cores a node takes for runs that must be on it. */
+    private static final int SPREAD_OVERBOOKING = 3;
+
+    private static final Comparator<Host> MOST_FREE_FIRST =
+            Comparator.<Host>comparingInt(host -> host.heldCores + host.trials - host.cores());
+
+    private Placement() {}
+
+    /** Takes up to this many free cores, on at least {@code leastNodes} nodes and otherwise on as few as possible. */
+    static List<Seat> onFreeCores(List<Host> hosts, int cores, int leastNodes) {
+        List<Seat> seats = new ArrayList<>();
+        int missing = cores;
+        for (Host host : hosts.stream()
+                .filter(host -> host.freeCores() > 0)
+                .sorted(MOST_FREE_FIRST)
+                .toList()) {
+            if (missing <= 0 && seats.size() >= leastNodes) {
+                break;
+            }
+            Seat seat = new Seat(host, Math.clamp(missing, 1, host.freeCores()));
+            seats.add(seat);
+            missing -= seat.threads();
+        }
+        return seats.size() >= leastNodes ? seats : List.of();
+    }
+
+    /** Takes this many nodes on which nothing else runs, and more while that gives no more than this many cores. */
+    static List<Seat> onWholeNodes(List<Host> hosts, int cores, int nodes) {
+        List<Host> idle = hosts.stream().filter(host -> host.heldCores == 0).toList();
+        return onFreeCores(idle, cores, nodes).stream()
+                .map(seat -> new Seat(seat.host(), seat.host().cores()))
+                .toList();
+    }
+
+    /** Takes exactly this many nodes, the least busy, and overbooks them if need be. */
+    static List<Seat> onExactly(List<Host> hosts, int nodes, boolean alone) {
+        List<Seat> seats = hosts.stream()
+                .filter(host -> host.heldCores < (alone ? 1 : host.cores() + SPREAD_OVERBOOKING))
+                .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
+                        .thenComparing(MOST_FREE_FIRST))
+                .limit(nodes)
+                .map(host -> new Seat(host, Math.max(1, host.freeCores())))
+                .toList();
+        return seats.size() == nodes ? seats : List.of();
+    }
+
+    /** Returns the hosts in their steady order, which keeps work on warm nodes, or in another after each failure. */
+    static List<Host> inTurn(List<Host> hosts, int turn) {
+        if (turn == 0) {
+            return hosts;
+        }
+        List<Host> shuffled = new ArrayList<>(hosts);
+        Collections.shuffle(shuffled, new SplittableRandom(turn));
+        return shuffled;
+    }
+}

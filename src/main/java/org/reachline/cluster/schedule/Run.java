@@ -1,0 +1,75 @@
+package org.reachline.cluster.schedule;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+
+/** A task that jobs wait for, over all its attempts. */
+final class Run {
+    /** Smaller tasks are over before a second core could help. */
+    static final long STATES_FOR_ONE_CORE = 2_000_000;
+
+    final TaskSpec spec;
+    final long sequence;
+    final Set<Job> waiters = new LinkedHashSet<>();
+    final Setbacks setbacks = new Setbacks();
+
+    /** Whether some job cannot end without it. */
+    boolean confirmed;
+
+    @Nullable
+    Attempt attempt;
+
+    boolean attempted;
+
+    /** The most states that an ended attempt had stored. */
+    long seenStates;
+
+    /** The cores that were set aside for its next attempt, or 0. */
+    int promisedCores;
+
+    long queuedMillis;
+
+    Run(TaskSpec spec, long sequence) {
+        this.spec = spec;
+        this.sequence = sequence;
+    }
+
+    static Progress total(Collection<Run> runs) {
+        long states = 0;
+        long frontier = 0;
+        for (Run run : runs) {
+            Progress progress = run.attempt == null ? Progress.NONE : run.attempt.progress;
+            states += Math.max(progress.states(), run.seenStates);
+            frontier += progress.frontier();
+        }
+        return new Progress(states, frontier);
+    }
+
+    String name() {
+        return spec.run();
+    }
+
+    /** Guesses the number of its states. It changes only when an attempt ends. */
+    long size() {
+        return Math.max(spec.expectedStates(), 2 * seenStates);
+    }
+
+    /** Returns the exact number of nodes that the user asked for, or 0. */
+    int spread() {
+        return composeOnly() ? 0 : spec.options().spread();
+    }
+
+    boolean composeOnly() {
+        return spec.options().method() == CheckOptions.Method.COMPOSE;
+    }
+
+    /** Tells whether it may be over in a moment, for all that is known. */
+    boolean promising() {
+        return !attempted && spread() == 0 && size() < STATES_FOR_ONE_CORE;
+    }
+}

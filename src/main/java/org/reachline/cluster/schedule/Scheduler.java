@@ -1,0 +1,230 @@
+package org.reachline.cluster.schedule;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Vitals;
+import org.reachline.task.Progress;
+
+/**
+ * Turns the workers' reports into orders, during one lead. One thread uses it.
+ *
+ * <p>Every job that it admits gets a result while some worker stays in session. Call {@link #dispatch} after each
+ * batch of events, and {@link #review} several times a second.
+ */
+public final class Scheduler {
+    private final Lead lead;
+    private final Fleet fleet;
+    private final Drivers drivers;
+    private final Waiting waiting = new Waiting();
+    private final Runs runs;
+    private final Attempts attempts;
+    private final Dispatcher dispatcher;
+    private final Trials trials;
+    private final Growth growth;
+    private final Preemption preemption;
+    private final Takeover takeover;
+
+    /** The unfinished jobs of earlier leads. Until they end, any checkpoint in the catalog may yet be asked for. */
+    private final Set<Job> inherited = new HashSet<>();
+
+    private boolean takingOver;
+
+    /** Admits the ledger's unfinished jobs. */
+    public Scheduler(Lead lead) {
+        this.lead = lead;
+        fleet = new Fleet(lead.self().name());
+        drivers = new Drivers(lead.jobs());
+        runs = new Runs(lead.checkpoints(), waiting);
+        attempts = new Attempts(lead, fleet, runs, waiting);
+        dispatcher = new Dispatcher(fleet, waiting, attempts);
+        trials = new Trials(waiting, attempts);
+        growth = new Growth(attempts);
+        preemption = new Preemption(attempts);
+        takeover = new Takeover(now());
+        lead.jobs()
+                .newest()
+                .filter(entry -> !entry.ended().isDone())
+                .toList()
+                .reversed()
+                .forEach(entry -> inherited.add(add(entry)));
+        takingOver = !inherited.isEmpty();
+        if (inherited.isEmpty()) {
+            runs.forgetUnclaimedCheckpoints();
+        }
+    }
+
+    /** Starts on a durable job, and returns true, unless it is under way or has ended. */
+    public boolean admit(LedgerEntry entry) {
+        boolean fresh =
+                !entry.ended().isDone() && drivers.find(entry.job().id()).isEmpty();
+        if (fresh) {
+            add(entry);
+        }
+        return fresh;
+    }
+
+    public void join(Report.Hello hello, Consumer<Order> orders) {
+        fleet.add(new Host(hello, orders));
+        takeover.joined(now());
+    }
+
+    public void leave(String node) {
+        Host host = fleet.remove(node);
+        takeover.lose(host);
+        drivers.lose(host);
+        attempts.lose(host);
+    }
+
+    /** Takes a frame's worth of news from a worker in session. */
+    public void hear(String node, Vitals vitals, List<Report> reports) {
+        Host host = fleet.find(node).orElseThrow();
+        host.heardMillis = now();
+        host.vitals = vitals;
+        vitals.progress()
+                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> attempt.progress = progress));
+        reports.forEach(report -> handle(host, report));
+    }
+
+    /** Starts all that can start. */
+    public void dispatch() {
+        waiting.wake(now());
+        if (!takingOver && (drivers.undriven() > 0 || waiting.size() > 0)) {
+            List<Host> usable = fleet.usable(now());
+            drivers.dispatch(usable);
+            dispatcher.dispatch(usable, now());
+            trials.start(usable);
+        }
+    }
+
+    /** Moves cores between running attempts and the queue. */
+    public void review() {
+        if (takingOver && takeover.over(now())) {
+            takeover.release().forEach(held -> handleAttempt(held.host(), held.report()));
+            takingOver = false;
+        }
+        dispatcher.weigh(runs.all());
+        trials.review(now());
+        preemption.endOverdueSuspensions(now());
+        List<Host> usable = fleet.usable(now());
+        if (!waiting.queue().isEmpty()) {
+            int totalCores = usable.stream().mapToInt(Host::cores).sum();
+            preemption.makeRoom(waiting.queue().first().job(), dispatcher.blockedMillis(now()), totalCores, now());
+        } else {
+            growth.grow(usable, now());
+        }
+    }
+
+    /** Tells whether the workers have had time to find this leader. */
+    public boolean settled() {
+        return takeover.over(now());
+    }
+
+    /** Returns the progress of a job that has a driver. */
+    public Optional<Progress> progress(String job) {
+        return drivers.find(job).filter(found -> found.driver != null).map(Job::progress);
+    }
+
+    public Progress progress() {
+        return Run.total(runs.all());
+    }
+
+    public List<ClusterStatus.NodeStatus> nodes() {
+        return fleet.all().stream().map(Host::status).toList();
+    }
+
+    public ClusterStatus.Backlog backlog() {
+        return new ClusterStatus.Backlog(
+                drivers.undriven(),
+                drivers.driven(),
+                lead.jobs().endedJobs(),
+                waiting.size(),
+                attempts.all().size());
+    }
+
+    private Job add(LedgerEntry entry) {
+        Job job = drivers.add(entry);
+        var _ = entry.ended().thenRun(() -> remove(job));
+        return job;
+    }
+
+    private void remove(Job job) {
+        List.copyOf(job.awaited).forEach(run -> withdraw(job, run));
+        drivers.remove(job);
+        if (inherited.remove(job) && inherited.isEmpty()) {
+            runs.forgetUnclaimedCheckpoints();
+        }
+    }
+
+    private void handle(Host host, Report report) {
+        switch (report) {
+            case Report.Hello _ -> {}
+            case Report.Driving(String id) when takingOver -> drivers.adopt(host, id);
+            case Report.Driving(String id) -> host.send(new Order.DropJob(id));
+            case Report.OfJob ofJob ->
+                drivers.find(ofJob.job())
+                        .filter(job -> host.equals(job.driver))
+                        .ifPresent(job -> handleJob(job, ofJob));
+            case Report.OfAttempt ofAttempt when takingOver -> takeover.hold(host, ofAttempt);
+            case Report.OfAttempt ofAttempt -> handleAttempt(host, ofAttempt);
+            case Report.Holding(List<String> held) -> {
+                List<String> unneeded = held.stream()
+                        .filter(run -> !takingOver && !runs.needsFiles(run))
+                        .toList();
+                if (!unneeded.isEmpty()) {
+                    host.send(new Order.Discard(unneeded));
+                }
+            }
+        }
+    }
+
+    private void handleJob(Job job, Report.OfJob report) {
+        switch (report) {
+            case Report.Ask ask -> {
+                Order.Reply known = job.replies.get(ask.task().run());
+                if (known == null) {
+                    runs.await(job, ask.task(), now());
+                } else {
+                    job.reply(known);
+                }
+            }
+            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(runs::confirm);
+            case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
+            case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
+        }
+    }
+
+    private void handleAttempt(Host host, Report.OfAttempt report) {
+        switch (report) {
+            case Report.Running(AttemptSpec spec) -> {
+                Optional<Job> payer = drivers.find(spec.job());
+                if (!takingOver || payer.isEmpty() || !attempts.adopt(spec, payer.get())) {
+                    host.send(new Order.DropAttempt(spec.task().run(), spec.number()));
+                }
+            }
+            case Report.Commit commit ->
+                attempts.current(commit.run(), commit.attempt()).ifPresent(attempt -> attempts.commit(attempt, commit));
+            case Report.AttemptEnded ended ->
+                attempts.current(ended.run(), ended.attempt())
+                        .ifPresent(attempt -> attempts.ended(attempt, ended.ending()));
+        }
+    }
+
+    private void withdraw(Job job, Run run) {
+        if (runs.withdraw(job, run)) {
+            Optional.ofNullable(run.attempt).ifPresent(attempts::stop);
+            runs.remove(run);
+        }
+    }
+
+    private long now() {
+        return lead.environment().nowMillis();
+    }
+}

@@ -1,0 +1,92 @@
+package org.reachline.cluster.schedule;
+
+import org.reachline.cluster.protocol.Heartbeats;
+
+/** What has gone wrong with a run, and what that means for its next attempt. */
+final class Setbacks {
+    /** What a failure costs of a run's allowance. The likelier it is to repeat, the more. */
+    enum Kind {
+        NODE_LOST(2),
+        INTERRUPTED(1),
+        DISK_FULL(15),
+        CRASHED(20);
+
+        private final int cost;
+
+        Kind(int cost) {
+            this.cost = cost;
+        }
+    }
+
+    private static final int ALLOWANCE = 60;
+    private static final long LONGEST_PAUSE_MILLIS = 8_000;
+    private static final long NARROWED_MILLIS = 30_000;
+    private static final int MEMORY_GROWTH = 4;
+
+    private int spent;
+    private int sinceCheckpoint;
+    private long retryAtMillis = Long.MIN_VALUE;
+    private int narrowedCores;
+    private long narrowedUntilMillis = Long.MIN_VALUE;
+    private int wholeNodes;
+
+    /**
+     * Records a failed attempt, and tells whether another is allowed.
+     *
+     * <p>Unless the cause is known, the next attempt waits until a dead member would have fallen quiet. If failures
+     * repeat, some of the members may be unable to reach each other, and the group is halved.
+     */
+    boolean fail(Kind kind, int cores, long nowMillis) {
+        spent += kind.cost;
+        if (kind != Kind.NODE_LOST) {
+            sinceCheckpoint++;
+            retryAtMillis = nowMillis
+                    + Math.min(LONGEST_PAUSE_MILLIS, Heartbeats.QUIET_MILLIS * Math.ceilDiv(sinceCheckpoint, 3));
+            if (sinceCheckpoint > 1) {
+                narrowedCores = Math.max(1, cores / 2);
+                narrowedUntilMillis = nowMillis + NARROWED_MILLIS;
+            }
+        }
+        return spent < ALLOWANCE;
+    }
+
+    /** Records that memory ran out, and tells whether more can be had: nodes of its own, or more nodes. */
+    boolean runOutOfMemory(Attempt attempt, int largestGroup) {
+        int nodes = attempt.seats.size();
+        boolean crowded = wholeNodes == 0 && attempt.sharesNodes();
+        boolean canGrow = nodes < largestGroup && attempt.run.spread() == 0 && !attempt.run.composeOnly();
+        wholeNodes = crowded ? nodes : nodes * MEMORY_GROWTH;
+        return crowded || canGrow;
+    }
+
+    /** Records that the run has checkpoints from an attempt that was lost with an earlier leader. */
+    void inherit() {
+        spent += Kind.NODE_LOST.cost;
+    }
+
+    void checkpointed() {
+        sinceCheckpoint = 0;
+    }
+
+    boolean any() {
+        return spent > 0;
+    }
+
+    /** Changes with each failure, so that the next attempt can start from other nodes. */
+    int turn() {
+        return spent;
+    }
+
+    long retryAtMillis() {
+        return retryAtMillis;
+    }
+
+    int mostCores(long nowMillis) {
+        return nowMillis < narrowedUntilMillis ? narrowedCores : Integer.MAX_VALUE;
+    }
+
+    /** Returns how many nodes it needs to itself for their memory, or 0. */
+    int wholeNodes() {
+        return wholeNodes;
+    }
+}

@@ -1,0 +1,57 @@
+package org.reachline.cluster.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.Report;
+
+/**
+ * The first seconds of a lead, in which the workers return and say what they are running. Their reports on attempts
+ * are held until it is known which members of each group are back.
+ */
+final class Takeover {
+    private static final long LEAST_MILLIS = 2_500;
+    private static final long LULL_MILLIS = 1_000;
+    private static final long MOST_MILLIS = 15_000;
+
+    /** A report that waits, and who made it. */
+    record Held(Host host, Report.OfAttempt report) {}
+
+    private final long startedMillis;
+    private final List<Held> held = new ArrayList<>();
+    private long endMillis;
+
+    Takeover(long nowMillis) {
+        startedMillis = nowMillis;
+        endMillis = nowMillis + LEAST_MILLIS;
+    }
+
+    void joined(long nowMillis) {
+        if (!over(nowMillis)) {
+            endMillis = Math.clamp(nowMillis + LULL_MILLIS, endMillis, startedMillis + MOST_MILLIS);
+        }
+    }
+
+    boolean over(long nowMillis) {
+        return nowMillis >= endMillis;
+    }
+
+    void hold(Host host, Report.OfAttempt report) {
+        held.add(new Held(host, report));
+    }
+
+    void lose(Host host) {
+        held.removeIf(report -> report.host().equals(host));
+    }
+
+    /** Gives up the held reports: first those of running attempts, newest first, then the others as they came. */
+    List<Held> release() {
+        List<Held> ordered = held.stream()
+                .sorted(Comparator.comparingLong(
+                        one -> one.report() instanceof Report.Running(AttemptSpec attempt) ? -attempt.number() : 0))
+                .toList();
+        held.clear();
+        return ordered;
+    }
+}

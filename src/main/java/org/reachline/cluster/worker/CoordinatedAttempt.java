@@ -1,0 +1,102 @@
+package org.reachline.cluster.worker;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.task.Progress;
+
+/** An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's thread. */
+final class CoordinatedAttempt implements CheckpointLog {
+    private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
+
+    private final Order.Start order;
+    private final Environment environment;
+    private final Consumer<Report> reports;
+    private final SortedMap<Integer, PendingCommit> pending = new TreeMap<>();
+    private int commits;
+    private Optional<Engine.Coordinator> coordinator = Optional.empty();
+    private Optional<Report> ended = Optional.empty();
+
+    CoordinatedAttempt(Order.Start order, Environment environment, Consumer<Report> reports) {
+        this.order = order;
+        this.environment = environment;
+        this.reports = reports;
+    }
+
+    void start(Engine engine) {
+        Engine.Coordinator started = engine.start(order.attempt(), this);
+        coordinator = Optional.of(started);
+        var _ = started.ending().thenAcceptAsync(this::end, environment);
+    }
+
+    Progress progress() {
+        return coordinator.map(Engine.Coordinator::progress).orElse(Progress.NONE);
+    }
+
+    void suspend() {
+        coordinator.ifPresent(Engine.Coordinator::suspend);
+    }
+
+    /** Stops the attempt. Nothing that it says from now on is reported. */
+    void drop() {
+        if (ended.isEmpty()) {
+            coordinator.ifPresent(Engine.Coordinator::cancel);
+        }
+        coordinator = Optional.empty();
+        pending.values().forEach(commit -> refuse(commit.durable()));
+    }
+
+    void committed(int index) {
+        Optional.ofNullable(pending.remove(index))
+                .ifPresent(commit -> commit.durable().complete(null));
+    }
+
+    /** Says it all again, in a new session. */
+    void repeat() {
+        reports.accept(new Report.Running(order.attempt()));
+        pending.values().forEach(commit -> reports.accept(commit.report()));
+        ended.ifPresent(reports);
+    }
+
+    @Override
+    public List<byte[]> entries() {
+        return order.checkpoints();
+    }
+
+    @Override
+    public CompletableFuture<Void> commit(byte[] entry) {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        environment.execute(() -> {
+            if (coordinator.isEmpty()) {
+                refuse(durable);
+                return;
+            }
+            Report.Commit report = new Report.Commit(
+                    order.attempt().task().run(), order.attempt().number(), commits++, entry);
+            pending.put(report.index(), new PendingCommit(report, durable));
+            reports.accept(report);
+        });
+        return durable;
+    }
+
+    private void end(TaskEnding ending) {
+        if (coordinator.isPresent()) {
+            ended = Optional.of(new Report.AttemptEnded(
+                    order.attempt().task().run(), order.attempt().number(), ending));
+            ended.ifPresent(reports);
+        }
+    }
+
+    private static void refuse(CompletableFuture<Void> durable) {
+        durable.completeExceptionally(new InterruptedAttemptException("the leader has ended this attempt"));
+    }
+}

@@ -1,0 +1,97 @@
+package org.reachline.cluster.worker;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.TaskSpec;
+
+/** A job that this worker drives, and all that the leader must be told of it. It lives on the environment's thread. */
+final class DrivenJob implements Engine.TaskRequests {
+    private record Request(TaskSpec task, CompletableFuture<Order.Reply> reply) {}
+
+    private final String id;
+    private final Environment environment;
+    private final Consumer<Report> reports;
+    private final Map<String, Request> open = new LinkedHashMap<>();
+    private final Set<String> confirmed = new LinkedHashSet<>();
+    private Optional<Engine.Driver> driver = Optional.empty();
+    private Optional<Report> ended = Optional.empty();
+
+    DrivenJob(String id, Environment environment, Consumer<Report> reports) {
+        this.id = id;
+        this.environment = environment;
+        this.reports = reports;
+    }
+
+    void start(Engine engine, JobSpec job) {
+        Engine.Driver started = engine.drive(job, this);
+        driver = Optional.of(started);
+        var _ = started.ending()
+                .thenAccept(ending -> whileDriven(() -> {
+                    ended = Optional.of(new Report.JobEnded(id, ending));
+                    ended.ifPresent(reports);
+                }));
+    }
+
+    /** Stops the driver. Nothing that it says from now on is reported. */
+    void drop() {
+        driver.ifPresent(started -> started.cancel().run());
+        driver = Optional.empty();
+    }
+
+    void deliver(Order.Reply reply) {
+        close(reply.run()).ifPresent(request -> request.reply().complete(reply));
+    }
+
+    /** Says it all again, in a new session. */
+    void repeat() {
+        reports.accept(new Report.Driving(id));
+        open.values().forEach(request -> reports.accept(new Report.Ask(id, request.task())));
+        confirmed.forEach(run -> reports.accept(new Report.Confirm(id, run)));
+        ended.ifPresent(reports);
+    }
+
+    @Override
+    public CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed) {
+        Request request = new Request(task, new CompletableFuture<>());
+        whileDriven(() -> {
+            open.put(task.run(), request);
+            reports.accept(new Report.Ask(id, task));
+        });
+        if (needed) {
+            confirm(task.run());
+        }
+        return request.reply();
+    }
+
+    @Override
+    public void confirm(String run) {
+        whileDriven(() -> {
+            if (open.containsKey(run) && confirmed.add(run)) {
+                reports.accept(new Report.Confirm(id, run));
+            }
+        });
+    }
+
+    @Override
+    public void withdraw(String run) {
+        whileDriven(() -> close(run).ifPresent(_ -> reports.accept(new Report.Withdraw(id, run))));
+    }
+
+    private Optional<Request> close(String run) {
+        confirmed.remove(run);
+        return Optional.ofNullable(open.remove(run));
+    }
+
+    private void whileDriven(Runnable action) {
+        environment.execute(() -> driver.ifPresent(_ -> action.run()));
+    }
+}

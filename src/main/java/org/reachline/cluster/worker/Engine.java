@@ -1,0 +1,59 @@
+package org.reachline.cluster.worker;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
+
+/** Does a worker's real work, on threads of its own. No method blocks, and no future fails. */
+public interface Engine {
+    /** Starts to split a job into tasks and to join their answers. */
+    Driver drive(JobSpec job, TaskRequests requests);
+
+    Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
+
+    /** Ends this node's part in a run's attempts up to this one. */
+    void abort(String run, long attempt);
+
+    /** Returns the runs that have files on this node. */
+    Set<String> storedRuns();
+
+    void discard(String run);
+
+    void useStoreNodes(List<Peer> nodes);
+
+    long usedMemoryBytes();
+
+    long freeDiskBytes();
+
+    /** A job being driven. */
+    record Driver(CompletableFuture<JobEnding> ending, Runnable cancel) {}
+
+    /** An attempt being coordinated. */
+    interface Coordinator {
+        CompletableFuture<TaskEnding> ending();
+
+        Progress progress();
+
+        void suspend();
+
+        void cancel();
+    }
+
+    /** How a driver has its tasks answered. Thread-safe. A run is asked for again only after it was withdrawn or answered. */
+    interface TaskRequests {
+        CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed);
+
+        void confirm(String run);
+
+        void withdraw(String run);
+    }
+}

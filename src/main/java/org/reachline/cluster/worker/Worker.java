@@ -1,0 +1,111 @@
+package org.reachline.cluster.worker;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Vitals;
+import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
+
+/**
+ * Carries out the leader's orders on one node. It runs on its environment's thread and is deterministic.
+ *
+ * <p>Work goes on while there is no leader. A job or an attempt is kept, with its result, until a leader says to drop
+ * it, and is reported again in each new session. Call {@link #flush} after each batch of events, and about ten times a
+ * second.
+ */
+public final class Worker {
+    private static final long HOLDING_MILLIS = 5_000;
+
+    private final Report.Hello hello;
+    private final Engine engine;
+    private final Environment environment;
+    private final Uplink uplink;
+    private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
+    private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
+    private long holdingAtMillis = Long.MIN_VALUE;
+
+    /** The seed differs at each start of the node. */
+    public Worker(Report.Hello hello, List<Peer> catalogMembers, long seed, Engine engine, Environment environment) {
+        this.hello = hello;
+        this.engine = engine;
+        this.environment = environment;
+        this.uplink = new Uplink(hello.peer(), catalogMembers, seed | Long.MIN_VALUE, environment);
+    }
+
+    /** Returns the leader that this worker hears, if any. */
+    public Optional<Peer> leader() {
+        return uplink.leader();
+    }
+
+    public void receive(Packet.Offer offer) {
+        if (uplink.accept(offer)) {
+            uplink.send(hello);
+            jobs.values().forEach(DrivenJob::repeat);
+            attempts.values().forEach(CoordinatedAttempt::repeat);
+        }
+    }
+
+    public void receive(Packet.Orders orders) {
+        uplink.receive(orders.frame()).forEach(this::obey);
+    }
+
+    /** Sends the new reports, or a heartbeat if one is due. */
+    public void flush() {
+        if (environment.nowMillis() >= holdingAtMillis && leader().isPresent()) {
+            holdingAtMillis = environment.nowMillis() + HOLDING_MILLIS;
+            List<String> runs = engine.storedRuns().stream().sorted().toList();
+            if (!runs.isEmpty()) {
+                uplink.send(new Report.Holding(runs));
+            }
+        }
+        uplink.flush(this::vitals);
+    }
+
+    private void obey(Order order) {
+        switch (order) {
+            case Order.Directory(List<Peer> catalog, List<Peer> store) -> {
+                uplink.learnMembers(catalog);
+                engine.useStoreNodes(store);
+            }
+            case Order.Drive(JobSpec spec) -> {
+                DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);
+                Optional.ofNullable(jobs.put(spec.id(), job)).ifPresent(DrivenJob::drop);
+                job.start(engine, spec);
+            }
+            case Order.Reply reply -> Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
+            case Order.DropJob(String id) ->
+                Optional.ofNullable(jobs.remove(id)).ifPresent(DrivenJob::drop);
+            case Order.Start start -> {
+                CoordinatedAttempt attempt = new CoordinatedAttempt(start, environment, uplink::send);
+                attempts.put(start.attempt().number(), attempt);
+                attempt.start(engine);
+            }
+            case Order.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
+            case Order.Committed(long number, int index) ->
+                attempt(number).ifPresent(attempt -> attempt.committed(index));
+            case Order.DropAttempt(String run, long number) -> {
+                Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
+                engine.abort(run, number);
+            }
+            case Order.Discard(List<String> runs) -> runs.forEach(engine::discard);
+        }
+    }
+
+    private Optional<CoordinatedAttempt> attempt(long number) {
+        return Optional.ofNullable(attempts.get(number));
+    }
+
+    private Vitals vitals() {
+        Map<Long, Progress> progress = new TreeMap<>();
+        attempts.forEach((number, attempt) -> progress.put(number, attempt.progress()));
+        return new Vitals(engine.usedMemoryBytes(), engine.freeDiskBytes(), progress);
+    }
+}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
+import org.reachline.language.pnml.PnmlReader;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.text.ModelBuilder;
 import org.reachline.language.text.OpenInput;
@@ -35,7 +36,13 @@ public final class ModelReader {
                 sources.main());
         SourceFile main = find(sources, sources.main())
                 .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
-        return readText(sources, main);
+        return main.isXml() ? new ParsedModel(readPnml(main), List.of()) : readText(sources, main);
+    }
+
+    private static Model readPnml(SourceFile file) {
+        // Unpacking twice costs little, and refuses a bomb before any of it is parsed.
+        Limit.XML_BYTES.check(file.length(Limit.XML_BYTES.maximum() + 1), file.name());
+        return file.read(content -> PnmlReader.read(file.name(), content));
     }
 
     private static ParsedModel readText(Sources sources, SourceFile main) {

@@ -1,5 +1,6 @@
 package org.reachline.language;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Shorts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,24 +26,31 @@ record SourceFile(String name, byte[] stored) {
 
     /** Returns at most this many bytes of the content. */
     byte[] firstBytes(int count) {
-        try (InputStream content = open()) {
-            return content.readNBytes(count);
+        return read(content -> content.readNBytes(count));
+    }
+
+    /** Returns the length of the content, counting no further than {@code most}. */
+    long length(long most) {
+        return read(content -> ByteStreams.exhaust(ByteStreams.limit(content, most)));
+    }
+
+    /** Passes the content, unpacked if it is gzipped, to a reader that must limit how much it reads. */
+    <T> T read(ContentReader<T> reader) {
+        InputStream bytes = new ByteArrayInputStream(stored);
+        try (InputStream content = isGzipped() ? new GZIPInputStream(bytes, PROBE_BYTES) : bytes) {
+            return reader.read(content);
         } catch (IOException e) {
-            throw damaged(e);
+            throw new ModelException(
+                    name,
+                    "the gzip data is damaged or cut short: " + Objects.toString(e.getMessage(), "unexpected end"));
         }
     }
 
-    /** Opens the content, unpacked if it is gzipped. The caller must limit how much it reads. */
-    InputStream open() throws IOException {
-        InputStream bytes = new ByteArrayInputStream(stored);
-        boolean gzipped =
-                stored.length >= 2 && Shorts.fromBytes(stored[1], stored[0]) == (short) GZIPInputStream.GZIP_MAGIC;
-        return gzipped ? new GZIPInputStream(bytes, PROBE_BYTES) : bytes;
+    private boolean isGzipped() {
+        return stored.length >= 2 && Shorts.fromBytes(stored[1], stored[0]) == (short) GZIPInputStream.GZIP_MAGIC;
     }
 
-    ModelException damaged(IOException cause) {
-        return new ModelException(
-                name,
-                "the gzip data is damaged or cut short: " + Objects.toString(cause.getMessage(), "unexpected end"));
+    interface ContentReader<T> {
+        T read(InputStream content) throws IOException;
     }
 }

@@ -1,0 +1,72 @@
+package org.reachline.language.pnml;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.reachline.model.Location;
+
+/** An arc between two ids that are not yet resolved. */
+record ArcNode(String source, String target, Kind kind, int weight, Location location) {
+    private static final Pattern ANY_AGE = Pattern.compile("\\[\\s*0\\s*,\\s*inf\\s*\\)");
+    private static final Pattern SPECIAL_KIND = Pattern.compile("(?i)(is)?(inhibit[a-z]*|reset|read|test)([-_ ]?arc)?");
+
+    enum Kind {
+        ORDINARY,
+        INHIBITOR,
+        READ
+    }
+
+    static ArcNode of(Element node, Counts counts) {
+        Labels.requireOnly(node, "inscription", "type", "arctype", "weight");
+        Kind kind = kind(node);
+        int weight = weight(node, counts);
+        if (kind == Kind.INHIBITOR && weight == 0) {
+            throw node.error("inhibitor " + node + " has weight 0, which editors read in different ways");
+        }
+        return new ArcNode(node.required("source"), node.required("target"), kind, weight, node.location());
+    }
+
+    private static Kind kind(Element node) {
+        String type = node.label("type")
+                .or(() -> node.label("arctype"))
+                .orElse("normal")
+                .toLowerCase(Locale.ROOT);
+        Kind kind = switch (type) {
+            case "normal", "regular", "timed" -> Kind.ORDINARY;
+            case "inhibitor", "inhibition", "tapninhibitor" -> Kind.INHIBITOR;
+            case "read", "test" -> Kind.READ;
+            default ->
+                throw node.error(node + " is a " + type + " arc; only ordinary, inhibitor and read arcs are supported");
+        };
+        Optional<String> hidden = node.children().stream()
+                .filter(child -> kind == Kind.ORDINARY && child.name().equals("toolspecific"))
+                .flatMap(Element::words)
+                .filter(SPECIAL_KIND.asMatchPredicate())
+                .findFirst();
+        if (hidden.isPresent()) {
+            throw node.error(
+                    node + " is marked '" + hidden.get() + "' only in one tool's own data; give the arc a <type>");
+        }
+        return kind;
+    }
+
+    /** TAPAAL's own format puts an age interval, or a 1, in the inscription, and the weight beside it. */
+    private static int weight(Element node, Counts counts) {
+        Optional<String> inscription =
+                node.label("inscription").filter(ANY_AGE.asMatchPredicate().negate());
+        if (inscription
+                .filter(value -> value.startsWith("[") || value.startsWith("("))
+                .isPresent()) {
+            throw node.error(node + " has the time interval " + inscription.get() + ": " + Labels.TIMED);
+        }
+        int inscribed =
+                inscription.map(value -> counts.read(node, "weight", value)).orElse(1);
+        int weight = node.label("weight")
+                .map(value -> counts.read(node, "weight", value))
+                .orElse(inscribed);
+        if (inscribed != 1 && inscribed != weight) {
+            throw node.error(node + " has two different weights");
+        }
+        return weight;
+    }
+}

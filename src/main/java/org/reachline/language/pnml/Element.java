@@ -1,0 +1,70 @@
+package org.reachline.language.pnml;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.model.Location;
+
+/** An XML element with all that it holds. Names carry no namespace prefix. */
+record Element(String name, Map<String, String> attributes, String text, List<Element> children, Location location) {
+    String required(String attribute) {
+        String value = attributes.getOrDefault(attribute, "");
+        if (value.isEmpty()) {
+            throw error("<" + name + "> has no '" + attribute + "'");
+        }
+        Limit.NAME_LENGTH.check(value.length(), location);
+        return value;
+    }
+
+    /** Returns the value of a label, which editors write as an attribute or as a child. A blank one counts as absent. */
+    Optional<String> label(String label) {
+        List<String> values = Stream.concat(
+                        Stream.ofNullable(attributes.get(label)),
+                        children.stream()
+                                .filter(child -> child.name.equals(label))
+                                .flatMap(Element::values))
+                .map(String::strip)
+                .filter(value -> !value.isEmpty())
+                .distinct()
+                .toList();
+        if (values.size() > 1) {
+            throw error(this + " has more than one value for '" + label + "'");
+        }
+        values.forEach(value -> Limit.NAME_LENGTH.check(value.length(), location));
+        return values.stream().findFirst();
+    }
+
+    private Stream<String> values() {
+        List<Element> content = children.stream()
+                .filter(child -> !child.name.equals("toolspecific"))
+                .toList();
+        content.forEach(child -> Labels.require(child, Set.of("text", "value"), "<" + name + ">"));
+        return Stream.concat(
+                Stream.of(text, attributes.getOrDefault("value", "")),
+                content.stream().flatMap(Element::values));
+    }
+
+    /** Returns the names, attribute values and texts of this element and of all below it. */
+    Stream<String> words() {
+        return Stream.of(
+                        Stream.of(name, text.strip()),
+                        attributes.keySet().stream(),
+                        attributes.values().stream(),
+                        children.stream().flatMap(Element::words))
+                .flatMap(Function.identity());
+    }
+
+    ModelException error(String cause) {
+        return new ModelException(location, cause);
+    }
+
+    @Override
+    public String toString() {
+        return attributes.containsKey("id") ? name + " '" + attributes.get("id") + "'" : name;
+    }
+}

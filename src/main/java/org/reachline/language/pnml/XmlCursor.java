@@ -1,0 +1,114 @@
+package org.reachline.language.pnml;
+
+import com.ctc.wstx.api.WstxInputProperties;
+import com.ctc.wstx.stax.WstxInputFactory;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
+import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.Limit;
+import org.reachline.model.Location;
+
+/** Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe. */
+final class XmlCursor {
+    private static final int MOST_CHARACTERS_IN_A_TEXT = 1 << 20;
+    private static final XMLInputFactory FACTORY = factory();
+
+    private final String file;
+    private final XMLStreamReader reader;
+
+    XmlCursor(String file, InputStream content) throws XMLStreamException {
+        this.file = file;
+        this.reader = FACTORY.createXMLStreamReader(content);
+    }
+
+    private static XMLInputFactory factory() {
+        XMLInputFactory factory = new WstxInputFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+        factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
+        factory.setProperty(WstxInputProperties.P_LAZY_PARSING, false);
+        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, Limit.NESTING.maximum());
+        factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, MOST_CHARACTERS_IN_A_TEXT);
+        return factory;
+    }
+
+    /** Moves into the next child of the open element. If there is none, closes that element and returns false. */
+    boolean nextChild() throws XMLStreamException {
+        return nextChild(null, new Budget(Limit.XML_NODE));
+    }
+
+    private boolean nextChild(@Nullable StringBuilder text, Budget size) throws XMLStreamException {
+        while (true) {
+            switch (reader.next()) {
+                case XMLStreamConstants.START_ELEMENT -> {
+                    return true;
+                }
+                case XMLStreamConstants.END_ELEMENT, XMLStreamConstants.END_DOCUMENT -> {
+                    return false;
+                }
+                case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA -> {
+                    if (text != null && !(text.isEmpty() && reader.isWhiteSpace())) {
+                        size.spend(reader.getTextLength(), location());
+                        text.append(reader.getText());
+                    }
+                }
+                default -> {} // Comments, processing instructions and a DOCTYPE mean nothing.
+            }
+        }
+    }
+
+    /** Returns the name of the element just entered. */
+    String name() {
+        String name = reader.getLocalName();
+        return name.substring(name.indexOf(':') + 1);
+    }
+
+    /** Returns the element just entered, without its content. */
+    Element start() {
+        Map<String, String> attributes = new HashMap<>();
+        for (int index = 0; index < reader.getAttributeCount(); index++) {
+            attributes.put(reader.getAttributeLocalName(index), reader.getAttributeValue(index));
+        }
+        return new Element(name(), attributes, "", List.of(), location());
+    }
+
+    /** Reads the element just entered to its end, leaving out what is cosmetic. */
+    Element read() throws XMLStreamException {
+        return read(new Budget(Limit.XML_NODE));
+    }
+
+    private Element read(Budget size) throws XMLStreamException {
+        Element start = start();
+        size.spend(start.words().mapToLong(word -> word.length() + 1L).sum(), start.location());
+        StringBuilder text = new StringBuilder();
+        List<Element> children = new ArrayList<>();
+        while (nextChild(text, size)) {
+            if (Labels.isCosmetic(name())) {
+                skip();
+            } else {
+                children.add(read(size));
+            }
+        }
+        return new Element(start.name(), start.attributes(), text.toString(), children, start.location());
+    }
+
+    /** Moves to the end of the element just entered. */
+    void skip() throws XMLStreamException {
+        while (nextChild()) {
+            skip();
+        }
+    }
+
+    Location location() {
+        return new Location(
+                file, reader.getLocation().getLineNumber(), reader.getLocation().getColumnNumber());
+    }
+}

@@ -35,8 +35,13 @@ public final class Interpreter {
 
     /** Returns the edges that leave a state: steps by rising wait, then switches. */
     public List<Edge> edges(State state) {
+        return firstEdges(state, Integer.MAX_VALUE);
+    }
+
+    /** Returns the first {@link #edges} of a state, up to a positive limit. */
+    public List<Edge> firstEdges(State state, int limit) {
         List<Edge> edges = new ArrayList<>();
-        forEachEdge(state, edges::add);
+        anyEdge(state, edge -> edges.add(edge) && edges.size() >= limit);
         return edges;
     }
 

@@ -1,28 +1,155 @@
 package org.reachline.warning;
 
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.language.ParsedModel;
+import org.reachline.language.text.OpenInput;
 import org.reachline.model.Configuration;
+import org.reachline.model.Location;
+import org.reachline.model.Model;
+import org.reachline.model.Transition;
 import org.reachline.task.Share;
 import org.reachline.warning.Warning.Kind;
 
-/** Finds the signs that a fully checked model passes for the wrong reason. */
+/** Finds the signs that a fully checked model passes for the wrong reason. Its cost does not grow with the state count. */
 public final class Warnings {
-    private Warnings() {}
+    private static final int MOST_OF_A_KIND = 50;
 
-    /** Returns the warnings, given a share for each of the model's configurations. */
+    private final Model model;
+    private final List<Share> shares;
+    private final List<Integer> entered;
+
+    /** One instance's copy of a declaration, which is the same in all configurations that inherit the instance. */
+    private record Declared(String path, Location location) {}
+
+    private Warnings(Model model, List<Share> shares) {
+        this.model = model;
+        this.shares = shares;
+        this.entered = IntStream.range(0, shares.size())
+                .filter(this::isEntered)
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the warnings, causes before their likely effects, given a share for each of the model's configurations. */
     public static List<Warning> of(ParsedModel parsed, List<Share> shares) {
-        List<Warning> warnings = new ArrayList<>();
-        for (int index = 0; index < shares.size(); index++) {
-            Configuration configuration = parsed.model().configurations().get(index);
-            if (shares.get(index).states().signum() == 0) {
-                warnings.add(new Warning(
-                        Kind.NEVER_ENTERED,
-                        configuration.location(),
-                        "configuration " + configuration.name() + " is never entered"));
+        Warnings warnings = new Warnings(parsed.model(), shares);
+        return Stream.of(
+                        warnings.unconnected(parsed.openInputs()),
+                        ZeroTimeCycles.find(parsed.model(), shares, warnings.entered),
+                        warnings.neverEntered(),
+                        warnings.neverFired(),
+                        warnings.switchOnly())
+                .flatMap(Warnings::capped)
+                .toList();
+    }
+
+    private static Stream<Warning> capped(List<Warning> ofOneKind) {
+        if (ofOneKind.size() <= MOST_OF_A_KIND) {
+            return ofOneKind.stream();
+        }
+        Warning last = ofOneKind.get(MOST_OF_A_KIND - 1);
+        String rest = " (and " + (ofOneKind.size() - MOST_OF_A_KIND) + " more warnings like this)";
+        return Stream.concat(
+                ofOneKind.stream().limit(MOST_OF_A_KIND - 1),
+                Stream.of(new Warning(last.kind(), last.location(), last.message() + rest)));
+    }
+
+    private List<Warning> unconnected(List<OpenInput> inputs) {
+        Map<Declared, List<OpenInput>> byDeclaration = inputs.stream()
+                .collect(Collectors.groupingBy(
+                        input -> new Declared(input.path(), input.location()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        return byDeclaration.values().stream().map(this::unconnectedWarning).toList();
+    }
+
+    private Warning unconnectedWarning(List<OpenInput> occurrences) {
+        OpenInput input = occurrences.getFirst();
+        List<String> names = occurrences.stream()
+                .map(each -> configuration(each.configuration()).name())
+                .toList();
+        return new Warning(
+                Kind.UNCONNECTED_INPUT,
+                input.location(),
+                "input %s is unconnected in %s, so it %s"
+                        .formatted(
+                                input.path(),
+                                Words.list(names, "and"),
+                                input.event() ? "never occurs" : "is always false"));
+    }
+
+    private List<Warning> neverEntered() {
+        return IntStream.range(0, shares.size())
+                .filter(index -> !isEntered(index))
+                .mapToObj(this::configuration)
+                .map(each -> new Warning(
+                        Kind.NEVER_ENTERED, each.location(), "configuration " + each.name() + " is never entered"))
+                .toList();
+    }
+
+    /** It is normal for a transition to rest in some configurations, so only one that rests in all is reported. */
+    private List<Warning> neverFired() {
+        Set<Declared> idle = new LinkedHashSet<>();
+        Set<Declared> fired = new HashSet<>();
+        for (int index : entered) {
+            List<Transition> transitions = configuration(index).transitions();
+            Set<Integer> neverFired = Set.copyOf(shares.get(index).neverFired());
+            for (int transition = 0; transition < transitions.size(); transition++) {
+                Transition declared = transitions.get(transition);
+                (neverFired.contains(transition) ? idle : fired)
+                        .add(new Declared(declared.name(), declared.location()));
             }
         }
-        return warnings;
+        idle.removeAll(fired);
+        Map<Location, List<String>> byLocation = idle.stream()
+                .collect(Collectors.groupingBy(
+                        Declared::location,
+                        LinkedHashMap::new,
+                        Collectors.mapping(Declared::path, Collectors.toList())));
+        return byLocation.entrySet().stream()
+                .map(entry -> new Warning(
+                        Kind.NEVER_FIRES,
+                        entry.getKey(),
+                        "transition " + entry.getValue().getFirst() + " never fires"
+                                + (entry.getValue().size() == 1
+                                        ? ""
+                                        : ", nor does "
+                                                + Words.list(
+                                                        entry.getValue()
+                                                                .subList(
+                                                                        1,
+                                                                        entry.getValue()
+                                                                                .size()),
+                                                        "or"))))
+                .toList();
+    }
+
+    private List<Warning> switchOnly() {
+        return entered.stream()
+                .filter(index -> shares.get(index).switchOnly())
+                .map(this::configuration)
+                .map(
+                        each -> new Warning(
+                                Kind.SWITCH_ONLY,
+                                each.location(),
+                                "configuration " + each.name()
+                                        + " has a state that only a switch can leave; switches are optional, so the line may stand there"))
+                .toList();
+    }
+
+    private boolean isEntered(int configuration) {
+        return shares.get(configuration).states().signum() > 0;
+    }
+
+    private Configuration configuration(int index) {
+        return model.configurations().get(index);
     }
 }

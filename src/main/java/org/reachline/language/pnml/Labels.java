@@ -29,13 +29,12 @@ final class Labels {
             "tagged",
             "rate",
             "infiniteServer",
-            "definition",
-            "stategroup",
-            "token",
-            "tokenclass",
-            "finalmarkings",
             "finalMarking",
             "query");
+
+    /** What may stand beside the nodes. PIPE's list of token colours matters only if a marking or arc uses several. */
+    private static final Set<String> NET_DATA =
+            Set.of("toolspecific", "token", "tokenclass", "definition", "stategroup", "finalmarkings");
 
     private static final Map<String, String> REASONS = Map.of(
             "hlinitialMarking", COLOURED,
@@ -52,6 +51,10 @@ final class Labels {
 
     static boolean isCosmetic(String name) {
         return COSMETIC.contains(name);
+    }
+
+    static boolean isNetData(String name) {
+        return NET_DATA.contains(name) || isCosmetic(name);
     }
 
     /** Refuses a node that has a label other than these and a tool's own data. */

@@ -75,7 +75,7 @@ public final class PnmlReader {
             switch (xml.name()) {
                 case "page" -> page(xml.start());
                 case "place", "transition", "arc", "referencePlace", "referenceTransition" -> builder.add(xml.read());
-                case String name when name.equals("toolspecific") || Labels.isCosmetic(name) -> xml.skip();
+                case String name when Labels.isNetData(name) -> xml.skip();
                 default -> throw Labels.refusal(xml.start(), page.toString());
             }
         }

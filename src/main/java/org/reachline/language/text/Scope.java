@@ -11,6 +11,8 @@ import org.reachline.language.syntax.Reference;
 
 /** One instance in a configuration's tree, or the configuration itself at the root, with its range of flat indexes. */
 final class Scope {
+    private static final int CHARACTERS_PER_ELEMENT = 100;
+
     final Block block;
     final Name name;
     /** What goes before a member's name to make its full path. */
@@ -39,9 +41,8 @@ final class Scope {
             int firstPlace,
             int firstTransition,
             Budget budget) {
-        int charactersPerElement = 100;
         budget.spend(
-                (1L + block.locals.size() + block.invariants.size()) * (prefix.length() / charactersPerElement),
+                (1L + block.locals.size() + block.invariants.size()) * (prefix.length() / CHARACTERS_PER_ELEMENT),
                 name.location());
         this.block = block;
         this.name = name;

@@ -1,0 +1,88 @@
+package org.reachline.warning;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.language.text.DependencyOrder;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+
+/**
+ * A sample of a model's reachable states in which no time can pass, with the steps between them. It holds them all if
+ * the model is small; otherwise those that a seeded depth-first search meets within a fixed amount of work.
+ */
+final class FrozenStates {
+    /** In places and transitions looked at, summed over edges. */
+    private static final long WORK = 400_000;
+
+    private static final int MOST_EDGES_OF_A_STATE = 64;
+
+    private final Map<State, List<Edge>> steps = new LinkedHashMap<>();
+
+    FrozenStates(Model model) {
+        Interpreter interpreter = new Interpreter(model);
+        SplittableRandom random = new SplittableRandom(0);
+        Set<State> visited = new HashSet<>();
+        Deque<State> pending = new ArrayDeque<>(List.of(interpreter.initial()));
+        long work = 0;
+        while (work < WORK && !pending.isEmpty()) {
+            State state = pending.pop();
+            if (!visited.add(state)) {
+                continue;
+            }
+            List<Edge> edges = interpreter.firstEdges(state, MOST_EDGES_OF_A_STATE);
+            Collections.shuffle(edges, random);
+            edges.forEach(edge -> pending.push(edge.target()));
+            if (interpreter.longestWait(state) == 0) {
+                steps.put(
+                        state,
+                        edges.stream()
+                                .filter(edge -> edge.move() instanceof Move.Fire)
+                                .toList());
+            }
+            work += (edges.size() + 1L)
+                    * (state.marking().length
+                            + model.configurations()
+                                    .get(state.configuration())
+                                    .transitions()
+                                    .size());
+        }
+    }
+
+    /** Returns the transitions of one cycle of such states in a configuration. */
+    Optional<List<Integer>> cycleIn(int configuration) {
+        List<State> roots = steps.keySet().stream()
+                .filter(state -> state.configuration() == configuration)
+                .toList();
+        return DependencyOrder.findCycle(
+                        roots, state -> stepsFrom(state).map(Edge::target).toList())
+                .map(this::transitionsOf);
+    }
+
+    private List<Integer> transitionsOf(List<State> cycle) {
+        return IntStream.range(0, cycle.size())
+                .boxed()
+                .flatMap(index -> stepsFrom(cycle.get(index))
+                        .filter(edge -> edge.target().equals(cycle.get((index + 1) % cycle.size())))
+                        .limit(1))
+                .flatMap(edge -> ((Move.Fire) edge.move()).transitions().stream())
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Edge> stepsFrom(State state) {
+        return steps.getOrDefault(state, List.of()).stream();
+    }
+}

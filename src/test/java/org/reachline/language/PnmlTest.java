@@ -1,0 +1,138 @@
+package org.reachline.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.model.Model;
+import org.reachline.task.Share;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+class PnmlTest {
+    private static final String NODES =
+            "<place id='a'><initialMarking><text> 4 </text></initialMarking></place><transition id='t'/>";
+    private static final String TAKE = "<arc source='a' target='t'/>";
+    static final String SAMPLE = document(
+            "<page id='p'>" + NODES + "<place id='b'><capacity><value>2</value></capacity></place>" + TAKE
+                    + "<referencePlace id='r' ref='b'/><arc source='t' target='r'><inscription><text>2</text></inscription></arc></page>");
+
+    /** Each line is what a net holds beside a place with four tokens and a transition, then its states and edges. */
+    static Stream<Arguments> nets() {
+        return table("""
+                <name><text>lone transition</text></name> | 1/1
+                <arc source='a' target='t'><name><text>2</text></name></arc> | 5/4
+                <arc source='a' target='t'/><arc source='a' target='t'/> | 3/2
+                <arc source='a' target='t'><inscription><value>Default,2,Red,0</value></inscription></arc> | 3/2
+                <arc source='a' target='t'><inscription><text>0</text></inscription></arc> | 1/1
+                <arc source='a' target='t' type='timed' inscription='[0,inf)' weight='4'/> | 2/1
+                <arc source='t' target='a'/><arc source='a' target='t' type='inhibitor'><inscription><text>6</text></inscription></arc> | 3/2
+                <arc source='a' target='t'/><arc source='a' target='t'><type value='inhibitor'/></arc> | 1/0
+                <arc source='a' target='t'/><arc source='a' target='t' inscription='3'><arctype><text>read</text></arctype></arc> | 3/2
+                <arc source='a' target='t'/><place id='b'><capacity>3</capacity></place><arc source='t' target='b'/> | 4/3
+                <place id='b' initialMarking='2' invariant='&lt; inf'><capacity><value>0</value></capacity></place><arc source='b' target='t'/> | 3/2
+                <page id='x'><page id='y'><arc source='r' target='u'/></page><referencePlace id='r' ref='a'/><referenceTransition id='u' ref='t'/></page> | 5/4
+                <arc source='a' target='t'/><finalmarkings><place idref='a'/></finalmarkings><toolspecific><transition id='no'/></toolspecific> | 5/4
+                """);
+    }
+
+    static Stream<Arguments> refusals() {
+        return table("""
+                <arc source='a' target='nowhere'/> | unknown node 'nowhere'
+                <arc source='a' target='a'/> | does not join a place and a transition
+                <arc source='a'/> | has no 'target'
+                <place id='t'/> | repeated
+                <arc source='a' target='t'><type value='reset'/></arc> | reset arc
+                <arc source='t' target='a' type='inhibitor'/> | from a place to a transition
+                <arc source='a' target='t'><toolspecific><kind>inhibitor</kind></toolspecific></arc> | one tool's own data
+                <arc source='a' target='t' type='timed' inscription='[2,5]'/> | timed nets
+                <transition id='u'><delay/></transition> | timed nets
+                <place id='b' invariant='&lt;= 3'/> | age invariant
+                <place id='b'><hlinitialMarking/></place> | coloured
+                <place id='b' initialMarking='Red,1'/><place id='c' initialMarking='Blue,1'/> | several token colours
+                <place id='b' initialMarking='1,000'/> | whole number
+                <place id='b' initialMarking='2147483648'/> | whole number
+                <place id='b'><initialMarking><token><value>3</value></token></initialMarking></place> | <token>
+                <place id='b' initialMarking='3' capacity='2'/> | capacity
+                <transition id='u' priority='1'/><transition id='v' priority='2'/> | priorities
+                <transition id='u' timed='true'/><transition id='v' timed='false'/> | immediate
+                <transition id='u'><type><text>XOR</text></type></transition> | <type>
+                <referencePlace id='r' ref='r'/><arc source='r' target='t'/> | cycle
+                <page id='t'><net/></page> | subprocess
+                </net><net id='second'> | more than one net
+                <place id='b'> | cannot read the XML
+                """);
+    }
+
+    @ParameterizedTest
+    @MethodSource("nets")
+    void eachDialectGivesItsCounts(String content, String expected) {
+        assertThat(counts(Models.parse(document(NODES + content)))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @MethodSource("refusals")
+    void whatCannotBeHonouredIsRefusedWithItsCause(String content, String cause) {
+        assertThatThrownBy(() -> Models.parse(document(NODES + "\n" + content)))
+                .isInstanceOf(ModelException.class)
+                .hasMessageStartingWith("main.tnces:2:")
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF-8, ''", "UTF-8, \uFEFF", "ISO-8859-1, ''", "UTF-16, ''"})
+    void theDeclaredEncodingIsHonouredPlainOrGzipped(String encoding, String mark) {
+        String text = mark + "<?xml version='1.0' encoding='" + encoding + "'?>\r\n<!-- note -->"
+                + SAMPLE.replace("'a'", "'größe'");
+        byte[] bytes = text.getBytes(Charset.forName(encoding));
+        Model model = ModelReader.read(Models.sources(bytes));
+        assertThat(counts(model)).isEqualTo("2/1");
+        assertThat(model.configurations().getFirst().places().getFirst().name()).isEqualTo("größe");
+        assertThat(ModelReader.read(Models.sources(Gzip.pack(bytes)))).isEqualTo(model);
+    }
+
+    @Test
+    void entitiesAndDtdsAreNeverLoaded(@TempDir Path folder) throws IOException {
+        Path number = Files.writeString(folder.resolve("number.txt"), "4", StandardCharsets.UTF_8);
+        String entity = "<!DOCTYPE pnml [<!ENTITY n SYSTEM '" + number.toUri() + "'>]>";
+        assertThatThrownBy(() -> Models.parse(entity + document(NODES.replace(" 4 ", "&n;"))))
+                .hasMessageContaining("entity");
+        String missingDtd =
+                "<!DOCTYPE pnml SYSTEM '" + folder.resolve("absent.dtd").toUri() + "'>";
+        assertThat(counts(Models.parse(missingDtd + SAMPLE))).isEqualTo("2/1");
+    }
+
+    @Test
+    void otherDocumentsAreRefused() {
+        assertThatThrownBy(() -> Models.parse("<html/>")).hasMessageContaining("not PNML");
+        assertThatThrownBy(() -> Models.parse(SAMPLE.replace("ptnet", "symmetricnet")))
+                .hasMessageContaining("coloured");
+        assertThatThrownBy(() -> Models.parse(document("<page>".repeat(10_000))))
+                .hasMessageContaining("Depth limit");
+    }
+
+    private static String document(String content) {
+        return "<pnml><net id='n' type='http://www.pnml.org/version-2009/grammar/ptnet'>" + content + "</net></pnml>";
+    }
+
+    private static Stream<Arguments> table(String rows) {
+        return rows.lines().map(line -> Arguments.of((Object[]) line.split(" \\| ")));
+    }
+
+    private static String counts(Model model) {
+        Share share = PlainExplorer.explore(model).shares().getFirst();
+        return share.states() + "/" + share.edges();
+    }
+}

@@ -1,0 +1,55 @@
+package org.reachline.language;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.model.Model;
+import org.reachline.model.Place;
+import org.reachline.testing.Models;
+
+class SavedFilesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"\r\n", "\r", " # ünïcode → \"note\r\n"})
+    void lineEndsCommentsAndAByteOrderMarkChangeNothing(String lineEnd) {
+        assertThat(Models.parse("\uFEFF" + Models.PUSHER.replace("\n", lineEnd)))
+                .isEqualTo(Models.parse(Models.PUSHER));
+    }
+
+    @ParameterizedTest
+    @ValueSource(chars = {'\t', '\u00A0', '\u3000'})
+    void anySpaceWillDo(char space) {
+        assertThat(Models.parse(Models.PUSHER.replace(' ', space))).isEqualTo(Models.parse(Models.PUSHER));
+    }
+
+    @Test
+    void namesInAnyScriptAreComparedInNfc() {
+        Model model = Models.parse(
+                "module 站 { place cafe\u0301, पूर्ण, 𠀀 transition т : caf\u00E9 -> पूर्ण } configuration C { instance _1 : 站 }");
+        assertThat(model.configurations().getFirst().places())
+                .map(Place::name)
+                .containsExactly("_1.caf\u00E9", "_1.पूर्ण", "_1.𠀀");
+    }
+
+    @Test
+    void otherEncodingsAreRefusedWithTheFix() {
+        assertThatThrownBy(() -> ModelReader.read(Models.sources("\n# Größe".getBytes(ISO_8859_1))))
+                .hasMessageStartingWith("main.tnces:2:5: this is not UTF-8");
+        assertThatThrownBy(() -> ModelReader.read(Models.sources(Models.PUSHER.getBytes(UTF_16))))
+                .hasMessageContaining("UTF-8");
+    }
+
+    @Test
+    void gzipIsRecognisedByContentAndVerified() {
+        byte[] packed = Gzip.pack(Models.PUSHER.getBytes(UTF_8));
+        assertThat(ModelReader.read(Models.sources(packed))).isEqualTo(Models.parse(Models.PUSHER));
+        assertThatThrownBy(() -> ModelReader.read(Models.sources(Arrays.copyOf(packed, packed.length - 3))))
+                .hasMessageContaining("cut short");
+    }
+}

@@ -20,6 +20,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.graph.StateGraphs;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
@@ -50,7 +51,7 @@ public final class LocalExplorer implements AutoCloseable {
         node = new NodeExplorer(new NoLinks(), folder, memory, decode, graphs);
     }
 
-    /** Starts or resumes exploring a task. Its files are deleted when it ends. */
+    /** Starts or resumes exploring a task. Its files are deleted when it ends, unless it is suspended. */
     public synchronized Exploration start(byte[] task, CheckOptions options, int threads) {
         FileLock lock = lockRunOf(task);
         String run = HexFormat.of().toHexDigits(lock.position());
@@ -60,7 +61,11 @@ public final class LocalExplorer implements AutoCloseable {
         Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
         return new Local(
                 exploration,
-                exploration.outcome().thenApply(LocalExplorer::withOwnWork).whenComplete((_, _) -> discard(run, lock)));
+                exploration
+                        .outcome()
+                        .thenApply(LocalExplorer::withOwnWork)
+                        .whenComplete((_, error) -> release(
+                                run, lock, error != null && error.getCause() instanceof InterruptedAttemptException)));
     }
 
     /** Leaves out of the work the states that an earlier check explored. */
@@ -108,18 +113,20 @@ public final class LocalExplorer implements AutoCloseable {
                             .isBefore(oldest)) {
                 FileLock lock = tryLock(HexFormat.fromHexDigitsToLong(run));
                 if (lock != null) {
-                    discard(run, lock);
+                    release(run, lock, false);
                 }
             }
         }
     }
 
-    private void discard(String run, FileLock lock) {
+    private void release(String run, FileLock lock, boolean keepFiles) {
         if (!lock.isValid()) {
             return;
         }
         try (lock) {
-            folders.discard(run);
+            if (!keepFiles) {
+                folders.discard(run);
+            }
         } catch (IOException e) {
             LoggerFactory.getLogger(LocalExplorer.class).debug("cannot unlock run {}", run, e);
         }

@@ -1,22 +1,38 @@
 package org.reachline.compose;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.List;
+import org.reachline.space.SpaceLimitException;
+import org.reachline.space.Spaces;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
-
-/** Answers tasks by composition. Thread-safe; one serves a whole process. */
+/**
+ * Answers tasks by composition, with the same counts and verdicts as exploring them state by state. Thread-safe; one
+ * serves a whole process, and all its compositions together keep within a share of the heap.
+ */
 public final class Composer {
+    private final Spaces spaces;
+    private final List<MemoryPool> pools;
+
     public Composer(Store store, MemoryPool memory) {
-        requireNonNull(store);
-        requireNonNull(memory);
+        spaces = new Spaces(store);
+        pools = List.of(memory, new MemoryPool(Runtime.getRuntime().maxMemory() / 2));
     }
 
-    /** Returns the complete answer, or throws {@link NoVerdictException} or whatever the budget throws. */
+    /**
+     * Returns the complete answer, on the calling thread.
+     *
+     * @throws NoVerdictException {@code OVER_BUDGET} or {@code OUT_OF_MEMORY} if the task does not suit composition,
+     *     which says nothing about exploring it; or whatever the budget throws
+     */
     public Composition compose(Task task, Budget budget) {
-        budget.poll(0);
-        throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "composition cannot answer this model");
+        try {
+            return new Attempt(pools, budget).run(task, spaces);
+        } catch (SpaceLimitException e) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "composition gave up, and the model may be unbounded: " + e.getMessage());
+        }
     }
 }

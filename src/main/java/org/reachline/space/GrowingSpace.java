@@ -51,6 +51,10 @@ public final class GrowingSpace {
         return states.get(number);
     }
 
+    public int actionCount() {
+        return actions.size();
+    }
+
     public Action action(int number) {
         return actions.get(number);
     }
@@ -106,7 +110,11 @@ public final class GrowingSpace {
 
     /** Returns the state one unit of time later, whether or not a transition is due. */
     public int later(int number) {
-        return number(net.tick(states.get(number)));
+        return later(number, 1);
+    }
+
+    public int later(int number, long units) {
+        return number(net.later(states.get(number), units));
     }
 
     /** Lists every state and move, or throws {@link SpaceLimitException} past either limit. */

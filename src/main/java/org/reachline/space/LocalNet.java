@@ -16,11 +16,11 @@ record LocalNet(List<Integer> tokens, List<Long> stops, List<LocalTransition> tr
         return new State(0, tokens.stream().mapToInt(Integer::intValue).toArray(), new long[tokens.size()]);
     }
 
-    State tick(State state) {
+    State later(State state, long units) {
         long[] clocks = state.clocks().clone();
         for (int place = 0; place < clocks.length; place++) {
-            if (state.marking()[place] > 0 && clocks[place] < stops.get(place)) {
-                clocks[place]++;
+            if (state.marking()[place] > 0) {
+                clocks[place] = Math.min(clocks[place] + units, stops.get(place));
             }
         }
         return new State(0, state.marking(), clocks);

@@ -2,7 +2,7 @@ package org.reachline.space;
 
 /** A component has more states or moves than can be listed. This says nothing about the model around it. */
 public final class SpaceLimitException extends RuntimeException {
-    SpaceLimitException(String message) {
+    public SpaceLimitException(String message) {
         super(message);
     }
 }

@@ -1,0 +1,101 @@
+package org.reachline.compose;
+
+import com.google.common.primitives.Ints;
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.layout.Level;
+import org.reachline.task.Share;
+import java.util.function.IntBinaryOperator;
+
+/**
+ * Counts one configuration's states and edges. Waiting merges states, so edges are counted for each delay in turn, on
+ * the states that can wait so long, each seen as it will be by then.
+ */
+final class Census {
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final Mode mode;
+    private final BitSet fired = new BitSet();
+    private BigInteger edges = BigInteger.ZERO;
+
+    private Census(SymbolicTask task, Mode mode) {
+        this.task = task;
+        this.forest = task.forest;
+        this.mode = mode;
+    }
+
+    static Share of(SymbolicTask task, Mode mode, Reachability reachability) {
+        return new Census(task, mode).take(reachability.moments(mode), reachability.entered(mode));
+    }
+
+    private Share take(int moments, int entered) {
+        int stuck = task.stuck(mode, moments);
+        boolean switchOnly = task.leaving(mode).stream()
+                .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
+        int states = mode.dynamics().timed()
+                ? forest.union(entered, task.images.image(moments, mode.dynamics().step()))
+                : moments;
+        BigInteger count = task.counter.size(states);
+        countEdges(states);
+        List<Integer> neverFired = IntStream.range(0, mode.configuration().transitions().size())
+                .filter(transition -> !fired.get(transition))
+                .boxed()
+                .toList();
+        return new Share(count, edges, neverFired, switchOnly);
+    }
+
+    private void countEdges(int states) {
+        add(states, mode.dynamics().step());
+        task.leaving(mode).forEach(passage -> add(states, passage.guard()));
+        if (!mode.dynamics().timed()) {
+            return;
+        }
+        Map<Passage, Relation> keptStill = new LinkedHashMap<>();
+        for (Passage passage : task.leaving(mode)) {
+            passage.carry()
+                    .ifPresent(carry -> keptStill.put(passage, task.relations.unchanging(mode.dynamics().tick(), carry::keeps)));
+        }
+        try (Forest.Root waiting = forest.hold(states)) {
+            IntBinaryOperator before = (_, value) -> value;
+            for (long delay = 1; waiting.get() != Forest.EMPTY; delay++) {
+                IntBinaryOperator now = after(delay);
+                try (Relations scratch = new Relations(forest)) {
+                    int able = task.images.image(waiting.get(), scratch.test(mode.dynamics().tick(), before));
+                    waiting.set(forest.difference(able, task.images.image(able, scratch.test(mode.still(), before))));
+                    add(waiting.get(), scratch.test(mode.dynamics().step(), now));
+                    for (Map.Entry<Passage, Relation> entry : keptStill.entrySet()) {
+                        // A switch has one more target whenever the wait has changed what it keeps.
+                        int open = task.images.image(waiting.get(), entry.getKey().guard());
+                        add(open, Relation.IDENTITY);
+                        edges = edges.subtract(task.counter.pairs(open, scratch.test(entry.getValue(), before), fired));
+                    }
+                }
+                before = now;
+                forest.tidy();
+            }
+        }
+    }
+
+    private void add(int states, Relation relation) {
+        edges = edges.add(task.counter.pairs(states, relation, fired));
+    }
+
+    private IntBinaryOperator after(long delay) {
+        List<? extends Level> levels = mode.layout().levels();
+        int[][] known = new int[levels.size()][0];
+        return (level, value) -> {
+            known[level] = Ints.ensureCapacity(known[level], value + 1, value);
+            if (known[level][value] == 0) {
+                known[level][value] = 1 + levels.get(level).later(value, delay);
+            }
+            return known[level][value] - 1;
+        };
+    }
+}

@@ -1,0 +1,84 @@
+package org.reachline.compose;
+
+import java.util.function.ToIntFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.compose.diagram.Counter;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Images;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.diagram.Saturation;
+import org.reachline.compose.layout.Layout;
+import org.reachline.compose.relation.Carry;
+import org.reachline.compose.relation.Dynamics;
+import org.reachline.compose.relation.FormulaFilters;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Switch;
+import org.reachline.task.Task;
+/** A task with all its configurations and switches as relations in one forest. Not thread-safe. */
+final class SymbolicTask {
+    final Forest forest;
+    final Images images;
+    final Counter counter;
+    final Relations relations;
+    final List<Integer> entries;
+    final List<Mode> modes = new ArrayList<>();
+    final List<Passage> passages = new ArrayList<>();
+
+    SymbolicTask(Task task, List<Layout> layouts, Meter meter) {
+        forest = new Forest(meter);
+        images = new Images(forest);
+        counter = new Counter(forest);
+        relations = new Relations(forest);
+        entries = task.entries();
+        Model model = task.model();
+        for (Layout layout : layouts) {
+            Configuration configuration = model.configurations().get(modes.size());
+            Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, meter);
+            Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
+            modes.add(new Mode(
+                    modes.size(), configuration, layout, dynamics, saturation, relations.unchanging(dynamics.tick(), _ -> true), new FormulaFilters(layout, relations)));
+        }
+        for (Switch change : model.switches()) {
+            Optional<Carry> carry = change.target() == Switch.OUTSIDE
+                    ? Optional.empty()
+                    : Optional.of(new Carry(
+                            change, layouts.get(change.source()), layouts.get(change.target()), forest, relations));
+            Relation guard = modes.get(change.source()).filters().of(change.guard());
+            passages.add(new Passage(passages.size(), change.source(), change.target(), guard, carry));
+        }
+    }
+
+    List<Passage> leaving(Mode mode) {
+        return passages.stream().filter(passage -> passage.source() == mode.index()).toList();
+    }
+
+    /** Returns the declared state of a configuration that the task starts in, and the empty set for any other. */
+    int start(Mode mode) {
+        return entries.contains(mode.index()) ? forest.singleton(mode.declared()) : Forest.EMPTY;
+    }
+
+    /** Returns the states that a switch leads to from some moments; none if it leads outside. */
+    int cross(Passage passage, int moments) {
+        return passage.carry()
+                .map(carry -> carry.image(images.image(moments, passage.guard())))
+                .orElse(Forest.EMPTY);
+    }
+
+    /**
+     * Returns the moments after which no step ever comes. A transition that is feasible stays so until it is due, so
+     * the states that wait into such a moment have no step either.
+     */
+    int stuck(Mode mode, int moments) {
+        return mode.saturation().blocked(images.image(moments, mode.still()));
+    }
+
+    /** Returns a root for each configuration. */
+    List<Forest.Root> holdEach(ToIntFunction<Mode> set) {
+        return modes.stream().map(mode -> forest.hold(set.applyAsInt(mode))).toList();
+    }
+}

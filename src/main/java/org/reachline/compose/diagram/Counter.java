@@ -1,0 +1,89 @@
+package org.reachline.compose.diagram;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+/** Counts vectors and pairs exactly. It makes no nodes, so it may be called in the middle of another operation. */
+public final class Counter {
+    private static final int BYTES_PER_LARGE_COUNT = 96;
+
+    private final Forest forest;
+    private final int counting;
+    /** A count that fits no long is kept here, and stands as a negative number below the cache's mark for a miss. */
+    private final List<BigInteger> large = new ArrayList<>();
+
+    public Counter(Forest forest) {
+        this.forest = forest;
+        counting = forest.cache.newOperations(1);
+    }
+
+    public BigInteger size(int set) {
+        return decode(count(set));
+    }
+
+    /**
+     * Counts the pairs that a relation has for the vectors of a set. A relation must always be counted by one counter.
+     *
+     * @param labels gets the labels of each arc when it is first found on a pair's path
+     */
+    public BigInteger pairs(int set, Relation relation, BitSet labels) {
+        return decode(count(set, relation, labels));
+    }
+
+    private long count(int set) {
+        if (set <= Forest.UNIT) {
+            return set == Forest.UNIT ? 1 : 0;
+        }
+        long sum = forest.cache.getLong(counting, set);
+        if (sum == ResultCache.MISSING) {
+            Nodes nodes = forest.nodes;
+            sum = 0;
+            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+                sum = add(sum, count(nodes.child(edge)));
+            }
+            forest.cache.putLong(counting, set, sum);
+        }
+        return sum;
+    }
+
+    private long count(int set, Relation relation, BitSet labels) {
+        if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
+            return count(set);
+        }
+        int operation = relation.operations + Relation.COUNT;
+        long sum = forest.cache.getLong(operation, set);
+        if (sum == ResultCache.MISSING) {
+            Nodes nodes = forest.nodes;
+            forest.meter.spend(nodes.width(set));
+            sum = 0;
+            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+                for (Arc arc = relation.arcs(nodes.value(edge)); arc != Arc.END; arc = arc.next) {
+                    long pairs = count(nodes.child(edge), arc.below, labels);
+                    if (pairs != 0 && !arc.counted) {
+                        arc.counted = true;
+                        arc.labels.forEach(labels::set);
+                    }
+                    sum = add(sum, pairs);
+                }
+            }
+            forest.cache.putLong(operation, set, sum);
+        }
+        return sum;
+    }
+
+    private long add(long left, long right) {
+        long sum = left + right;
+        if ((left | right | sum) >= 0 || left == 0 || right == 0) {
+            return sum;
+        }
+        BigInteger exact = decode(left).add(decode(right));
+        forest.meter.allocate(BYTES_PER_LARGE_COUNT + exact.bitLength() / Byte.SIZE);
+        large.add(exact);
+        return ResultCache.MISSING - (long) large.size();
+    }
+
+    private BigInteger decode(long count) {
+        return count >= 0 ? BigInteger.valueOf(count) : large.get((int) (ResultCache.MISSING - count) - 1);
+    }
+}

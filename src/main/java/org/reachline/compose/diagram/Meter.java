@@ -1,0 +1,87 @@
+package org.reachline.compose.diagram;
+
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+/** Accounts for the work and the memory of one composition. Closing it gives all memory back. */
+public final class Meter implements AutoCloseable {
+    private static final int WORK_BETWEEN_POLLS = 1 << 15;
+    private static final long RESERVATION_BYTES = 1 << 20;
+
+    private final List<MemoryPool> pools;
+    private final Runnable poll;
+    private long work;
+    private long nextPoll = WORK_BETWEEN_POLLS;
+    private long usedBytes;
+    private long reservedBytes;
+
+    /** Memory is reserved from each of the pools; {@code poll} runs about once a millisecond of work. */
+    public Meter(List<MemoryPool> pools, Runnable poll) {
+        this.pools = pools;
+        this.poll = poll;
+    }
+
+    /** Records work, in units of about one diagram edge visited. */
+    public void spend(int units) {
+        work += units;
+        if (work >= nextPoll) {
+            nextPoll = work + WORK_BETWEEN_POLLS;
+            poll.run();
+        }
+    }
+
+    public long work() {
+        return work;
+    }
+
+    /** Call before allocating. Throws {@link NoVerdictException} if a pool is exhausted. */
+    public void allocate(long bytes) {
+        if (usedBytes + bytes > reservedBytes) {
+            long more = usedBytes + bytes - reservedBytes + RESERVATION_BYTES;
+            for (int index = 0; index < pools.size(); index++) {
+                try {
+                    pools.get(index).reserve(more);
+                } catch (NoVerdictException e) {
+                    pools.subList(0, index).forEach(pool -> pool.release(more));
+                    throw e;
+                }
+            }
+            reservedBytes += more;
+        }
+        usedBytes += bytes;
+    }
+
+    public void free(long bytes) {
+        usedBytes -= bytes;
+        if (reservedBytes - usedBytes > 2 * RESERVATION_BYTES) {
+            releaseUnused();
+        }
+    }
+
+    /** Returns how many more bytes could be allocated now. */
+    long headroom() {
+        return pools.stream()
+                .mapToLong(pool -> pool.limitBytes() - pool.usedBytes())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    int[] resize(int[] array, int length) {
+        allocate((long) Integer.BYTES * length);
+        int[] resized = Arrays.copyOf(array, length);
+        free((long) Integer.BYTES * array.length);
+        return resized;
+    }
+
+    @Override
+    public void close() {
+        usedBytes = 0;
+        releaseUnused();
+    }
+
+    private void releaseUnused() {
+        pools.forEach(pool -> pool.release(reservedBytes - usedBytes));
+        reservedBytes = usedBytes;
+    }
+}

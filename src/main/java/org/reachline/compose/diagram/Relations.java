@@ -1,0 +1,118 @@
+package org.reachline.compose.diagram;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+
+/** Makes and combines relations, and accounts for their memory until it is closed. */
+public final class Relations implements AutoCloseable {
+    private static final int BYTES_PER_RELATION = 256;
+    private static final int BYTES_PER_ARC = 32;
+    private static final int WORK_PER_VALUE = 8;
+
+    private final Forest forest;
+    private long bytes;
+
+    public Relations(Forest forest) {
+        this.forest = forest;
+    }
+
+    /** Returns the relation that has these arcs for each value. */
+    public Relation of(IntFunction<Arc> rule) {
+        charge(BYTES_PER_RELATION);
+        return new Relation(forest.cache.newOperations(Relation.OPERATIONS), new MeteredRule(rule));
+    }
+
+    /** Returns the relation that leaves the first value alone. */
+    public Relation above(Relation below) {
+        return below == Relation.IDENTITY ? below : of(value -> Arc.to(value, below));
+    }
+
+    /** Returns all pairs of some relations of one level, none of which is the identity. */
+    public Relation union(List<Relation> members) {
+        if (members.size() == 1) {
+            return members.getFirst();
+        }
+        return of(value -> {
+            Arc all = Arc.END;
+            for (Relation member : members) {
+                for (Arc arc = member.arcs(value); arc != Arc.END; arc = arc.next) {
+                    all = new Arc(arc.target, arc.below, arc.labels, all);
+                }
+            }
+            return all;
+        });
+    }
+
+    /** Returns the pairs of a relation over whole vectors that do not change the given levels. */
+    public Relation unchanging(Relation relation, IntPredicate levels) {
+        return derive(relation, 0, new HashMap<>(), (_, value) -> value, (level, value, target) ->
+                levels.test(level) && target != value ? NodeBuilder.NO_VALUE : target);
+    }
+
+    /**
+     * Returns a filter that pairs a vector with itself once for each pair that the relation has for its view.
+     *
+     * @param view maps a level and a value to the value that the relation is asked about
+     */
+    public Relation test(Relation relation, IntBinaryOperator view) {
+        return derive(relation, 0, new HashMap<>(), view, (_, value, _) -> value);
+    }
+
+    @Override
+    public void close() {
+        forest.meter.free(bytes);
+        bytes = 0;
+    }
+
+    private interface Retarget {
+        int apply(int level, int value, int target);
+    }
+
+    private Relation derive(
+            Relation base, int level, Map<Relation, Relation> derived, IntBinaryOperator view, Retarget retarget) {
+        if (base == Relation.IDENTITY) {
+            return base;
+        }
+        return derived.computeIfAbsent(base, _ -> of(value -> {
+            Arc all = Arc.END;
+            for (Arc arc = base.arcs(view.applyAsInt(level, value)); arc != Arc.END; arc = arc.next) {
+                int target = retarget.apply(level, value, arc.target);
+                if (target != NodeBuilder.NO_VALUE) {
+                    all = new Arc(target, derive(arc.below, level + 1, derived, view, retarget), arc.labels, all);
+                }
+            }
+            return all;
+        }));
+    }
+
+    private void charge(long more) {
+        forest.meter.allocate(more);
+        bytes += more;
+    }
+
+    private final class MeteredRule implements IntFunction<Arc> {
+        private final IntFunction<Arc> rule;
+        private int highestValue;
+
+        MeteredRule(IntFunction<Arc> rule) {
+            this.rule = rule;
+        }
+
+        @Override
+        public Arc apply(int value) {
+            Arc arcs = rule.apply(value);
+            int count = 0;
+            for (Arc arc = arcs; arc != Arc.END; arc = arc.next) {
+                count++;
+            }
+            charge((long) BYTES_PER_ARC * count + (long) Long.BYTES * Math.max(0, value - highestValue));
+            highestValue = Math.max(highestValue, value);
+            forest.meter.spend(WORK_PER_VALUE + count);
+            return arcs;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package org.reachline.compose.diagram;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+/** Maps vectors to vectors of another shape: it drops some levels, translates the others and fills new ones with 0. */
+public final class Reshaping {
+    private final Forest forest;
+    private final List<Carried> carried;
+    private final int targetLength;
+    private final int operation;
+
+    /** A level that survives, with the translation of its values. */
+    public record Carried(int source, int target, IntUnaryOperator translation) {}
+
+    /** The carried levels must ascend on both sides. */
+    public Reshaping(Forest forest, List<Carried> carried, int targetLength) {
+        for (int index = 1; index < carried.size(); index++) {
+            Carried before = carried.get(index - 1);
+            Carried level = carried.get(index);
+            checkArgument(before.source() < level.source() && before.target() < level.target(), "levels change order");
+        }
+        this.forest = forest;
+        this.carried = List.copyOf(carried);
+        this.targetLength = targetLength;
+        operation = forest.cache.newOperations(1);
+    }
+
+    public int image(int set) {
+        return set == Forest.EMPTY ? set : pad(image(set, 0, 0), 0);
+    }
+
+    /** Returns the image below the new levels that precede carried level number {@code index}. */
+    private int image(int set, int level, int index) {
+        if (index == carried.size()) {
+            return Forest.UNIT;
+        }
+        int result = forest.cache.get(operation, set, 0);
+        if (result != ResultCache.MISSING) {
+            return result;
+        }
+        Nodes nodes = forest.nodes;
+        Carried next = carried.get(index);
+        if (level < next.source()) {
+            int rest = Forest.EMPTY;
+            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+                rest = forest.union(rest, nodes.child(edge));
+            }
+            result = image(rest, level + 1, index);
+        } else {
+            NodeBuilder builder = forest.open();
+            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+                int rest = pad(image(nodes.child(edge), level + 1, index + 1), index + 1);
+                builder.add(next.translation().applyAsInt(nodes.value(edge)), rest);
+            }
+            result = forest.finish(builder);
+        }
+        return forest.cache.put(operation, set, 0, result);
+    }
+
+    private int pad(int set, int index) {
+        int from = index == 0 ? 0 : carried.get(index - 1).target() + 1;
+        int to = index == carried.size() ? targetLength : carried.get(index).target();
+        int padded = set;
+        for (int level = from; level < to; level++) {
+            padded = forest.nodes.make(new int[] {0, padded}, 0, 2);
+        }
+        return padded;
+    }
+}

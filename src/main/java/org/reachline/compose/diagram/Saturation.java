@@ -1,0 +1,149 @@
+package org.reachline.compose.diagram;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+
+/**
+ * Closes sets under some relations by saturation: each node is closed under the relations that start at its level as
+ * soon as it is made, so the sets on the way stay close to the final one in size.
+ */
+public final class Saturation {
+    private final Forest forest;
+    private final @Nullable Relation[] byLevel;
+    private final int closing;
+    private final int blocking;
+    private final Relations relations;
+    private final Images images;
+    private final Map<Relation, Relation> tests = new HashMap<>();
+    private int highestLevel = Integer.MAX_VALUE;
+    private int highestNode = Forest.EMPTY;
+
+    /** Takes for each level the relation that starts there, if there is one. */
+    public Saturation(Forest forest, Relations relations, List<Optional<Relation>> byLevel) {
+        this.forest = forest;
+        this.relations = relations;
+        this.byLevel = new Relation[byLevel.size()];
+        Arrays.setAll(this.byLevel, level -> byLevel.get(level).orElse(null));
+        images = new Images(forest);
+        closing = forest.cache.newOperations(1);
+        blocking = forest.cache.newOperations(1);
+    }
+
+    /** Returns all that can be reached from a set. */
+    public int close(int set) {
+        try {
+            return close(set, 0);
+        } finally {
+            highestLevel = Integer.MAX_VALUE;
+            highestNode = Forest.EMPTY;
+        }
+    }
+
+    /** While a set is being closed, returns a set that is no larger than the result will be. */
+    public int partialResult() {
+        return highestNode;
+    }
+
+    /** Closes the image of a set that is closed itself, without ever building the image alone. */
+    public int closedImage(int set, Relation relation) {
+        try {
+            return closedImage(set, relation, 0);
+        } finally {
+            highestLevel = Integer.MAX_VALUE;
+            highestNode = Forest.EMPTY;
+        }
+    }
+
+    /** Returns the vectors of a set that none of the relations pairs with anything. */
+    public int blocked(int set) {
+        return blocked(set, 0);
+    }
+
+    private int close(int set, int level) {
+        if (set <= Forest.UNIT) {
+            return set;
+        }
+        int known = forest.cache.get(closing, set, 0);
+        if (known != ResultCache.MISSING) {
+            return known;
+        }
+        Nodes nodes = forest.nodes;
+        NodeBuilder result = forest.open();
+        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+            add(result, nodes.value(edge), close(nodes.child(edge), level + 1), level);
+        }
+        return forest.cache.put(closing, set, 0, fixpoint(result, level));
+    }
+
+    private int closedImage(int set, Relation relation, int level) {
+        if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
+            return set;
+        }
+        int operation = relation.operations + Relation.CLOSED_IMAGE;
+        int known = forest.cache.get(operation, set, 0);
+        if (known != ResultCache.MISSING) {
+            return known;
+        }
+        Nodes nodes = forest.nodes;
+        forest.meter.spend(nodes.width(set));
+        NodeBuilder result = forest.open();
+        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+            for (Arc arc = relation.arcs(nodes.value(edge)); arc != Arc.END; arc = arc.next) {
+                add(result, arc.target, closedImage(nodes.child(edge), arc.below, level + 1), level);
+            }
+        }
+        return forest.cache.put(operation, set, 0, fixpoint(result, level));
+    }
+
+    private void add(NodeBuilder result, int value, int set, int level) {
+        if (result.add(value, set) && byLevel[level] != null) {
+            result.enqueue(value);
+        }
+    }
+
+    private int fixpoint(NodeBuilder result, int level) {
+        Relation relation = byLevel[level];
+        if (relation != null) {
+            for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
+                forest.meter.spend(1);
+                for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
+                    add(result, arc.target, closedImage(result.child(value), arc.below, level + 1), level);
+                }
+            }
+        }
+        int node = forest.finish(result);
+        if (level <= highestLevel && node != Forest.EMPTY) {
+            highestLevel = level;
+            highestNode = node;
+        }
+        return node;
+    }
+
+    private int blocked(int set, int level) {
+        if (set <= Forest.UNIT) {
+            return set;
+        }
+        int known = forest.cache.get(blocking, set, 0);
+        if (known != ResultCache.MISSING) {
+            return known;
+        }
+        Nodes nodes = forest.nodes;
+        Relation relation = byLevel[level];
+        NodeBuilder result = forest.open();
+        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+            int rest = blocked(nodes.child(edge), level + 1);
+            Arc arcs = relation == null ? Arc.END : relation.arcs(nodes.value(edge));
+            for (Arc arc = arcs; arc != Arc.END && rest != Forest.EMPTY; arc = arc.next) {
+                Relation test = tests.computeIfAbsent(arc.below, below -> relations.test(below, (_, value) -> value));
+                rest = forest.difference(rest, images.image(rest, test));
+            }
+            result.add(nodes.value(edge), rest);
+        }
+        return forest.cache.put(blocking, set, 0, forest.finish(result));
+    }
+}

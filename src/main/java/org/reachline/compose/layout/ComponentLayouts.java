@@ -1,0 +1,146 @@
+package org.reachline.compose.layout;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Model;
+import org.reachline.space.SpaceLimitException;
+import org.reachline.space.Spaces;
+import org.reachline.compose.layout.Kinship.Site;
+import org.reachline.space.Component;
+import org.reachline.space.Input;
+
+/**
+ * Lays out a modular task. An instance is one level if its space is small, and is split into its children if not. Kept
+ * instances get the same grain and the same order in all configurations, so a switch maps level to level.
+ */
+public final class ComponentLayouts {
+    private static final int MAX_COMPOSITE_STATES = Integer.getInteger("grain", 4_000);
+    private static final int MAX_BASIC_STATES = 4_000;
+    private static final int WORK_PER_LOOK_UP = 1 << 14;
+
+    private final Model model;
+    private final Spaces spaces;
+    private final Meter meter;
+    private final Observer observer;
+    private final Kinship kinship;
+    private final List<List<Part>> families = new ArrayList<>();
+
+    /** Hears of each instance that becomes a level. */
+    public interface Observer {
+        void used(int configuration, Instance instance, boolean built);
+    }
+
+    private record Part(Site site, Component component, Optional<Spaces.Found> found) {}
+
+    private ComponentLayouts(Model model, Spaces spaces, Meter meter, Observer observer) {
+        this.model = model;
+        this.spaces = spaces;
+        this.meter = meter;
+        this.observer = observer;
+        kinship = new Kinship(model);
+    }
+
+    /** Returns a layout for each configuration. */
+    public static List<Layout> of(Model model, Spaces spaces, Meter meter, Observer observer) {
+        return new ComponentLayouts(model, spaces, meter, observer).layouts();
+    }
+
+    private List<Layout> layouts() {
+        kinship.topLevel().forEach(this::divide);
+        int[] order = LinearOrder.of(families.size(), signals());
+        if (Boolean.getBoolean("rev")) {
+            Ints.reverse(order);
+        }
+        if (System.getProperty("order") != null) {
+            List<String> names = List.of(System.getProperty("order").split(","));
+            order = Arrays.stream(order).boxed().sorted(Comparator.comparingInt(f -> names.indexOf(families.get(f).getFirst().site().instance().path()))).mapToInt(x -> x).toArray();
+        }
+        int[] order2 = order;
+        return IntStream.range(0, model.configurations().size())
+                .mapToObj(configuration -> layout(configuration, order2))
+                .toList();
+    }
+
+    private void divide(List<Site> family) {
+        boolean basic = family.getFirst().children().isEmpty();
+        List<Part> parts = new ArrayList<>();
+        for (Site site : family) {
+            Component component = cut(site.configuration(), List.of(site.instance()));
+            Optional<Spaces.Found> found = spaces.find(component, basic ? MAX_BASIC_STATES : MAX_COMPOSITE_STATES);
+            meter.spend(WORK_PER_LOOK_UP);
+            if (found.isEmpty() && !basic) {
+                kinship.children(family).forEach(this::divide);
+                return;
+            }
+            parts.add(new Part(site, component, found));
+        }
+        families.add(parts);
+    }
+
+    /** Returns a pair of families for each signal between them. */
+    private List<int[]> signals() {
+        List<int[]> signals = new ArrayList<>();
+        for (int configuration = 0; configuration < model.configurations().size(); configuration++) {
+            Configuration net = model.configurations().get(configuration);
+            int[] ofPlace = new int[net.places().size()];
+            int[] ofTransition = new int[net.transitions().size()];
+            Map<Integer, Component> present = new LinkedHashMap<>();
+            for (int family = 0; family < families.size(); family++) {
+                for (Part part : families.get(family)) {
+                    if (part.site().configuration() == configuration) {
+                        present.put(family, part.component());
+                    }
+                }
+            }
+            present.forEach((family, component) -> {
+                component.places().forEach(place -> ofPlace[place] = family);
+                component.transitions().forEach(transition -> ofTransition[transition] = family);
+            });
+            present.forEach((family, component) -> component.inputs().stream()
+                    .flatMap(input -> switch (input) {
+                        case Input.Event event -> event.drivers().stream().map(driver -> ofTransition[driver]).distinct();
+                        case Input.Condition condition -> Stream.of(ofPlace[condition.place()]);
+                    })
+                    .forEach(source -> signals.add(new int[] {source, family})));
+        }
+        return signals;
+    }
+
+    private Layout layout(int configuration, int[] order) {
+        List<ComponentLevel> levels = new ArrayList<>();
+        for (int family : order) {
+            for (Part part : families.get(family)) {
+                if (part.site().configuration() == configuration) {
+                    levels.add(new ComponentLevel(part.component(), part.found(), meter));
+                    if (Boolean.getBoolean("v")) System.err.print(part.site().instance().path() + ":" + part.found().map(f -> f.space().size()).orElse(-1) + " ");
+                    observer.used(
+                            configuration,
+                            part.site().instance(),
+                            part.found().map(Spaces.Found::built).orElse(true));
+                }
+            }
+        }
+        if (Boolean.getBoolean("v")) System.err.println();
+        if (levels.isEmpty()) {
+            levels.add(new ComponentLevel(cut(configuration, List.of()), Optional.empty(), meter));
+        } else if (levels.size() > Layout.MAX_LEVELS) {
+            throw new SpaceLimitException("a configuration has more than " + Layout.MAX_LEVELS + " components");
+        }
+        return new Layout.OfComponents(levels);
+    }
+
+    private Component cut(int configuration, List<Instance> instances) {
+        return Component.of(model.configurations().get(configuration), instances, model.rules());
+    }
+}

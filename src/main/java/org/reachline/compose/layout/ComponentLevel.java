@@ -1,0 +1,103 @@
+package org.reachline.compose.layout;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.model.State;
+import org.reachline.space.GrowingSpace;
+import org.reachline.space.Spaces;
+import org.reachline.space.SpaceLimitException;
+import org.reachline.space.Action;
+import org.reachline.space.Component;
+
+/** A level for one component. It starts from the stored space if there is one, and accounts for what it adds. */
+public final class ComponentLevel implements Level {
+    private static final int BYTES_PER_STATE = 120;
+    private static final int BYTES_PER_PLACE = Integer.BYTES + Long.BYTES;
+    private static final int BYTES_PER_ACTION = 600;
+    private static final int WORK_PER_NEW_MOVE = 64;
+
+    private final Component component;
+    private final GrowingSpace space;
+    private final Meter meter;
+    private final int reusedStates;
+    private int chargedStates;
+    private int chargedActions;
+
+    ComponentLevel(Component component, Optional<Spaces.Found> stored, Meter meter) {
+        this.component = component;
+        this.space = stored.map(known -> new GrowingSpace(component, known.space()))
+                .orElseGet(() -> new GrowingSpace(component));
+        this.meter = meter;
+        reusedStates = stored.filter(known -> !known.built()).map(known -> known.space().size()).orElse(0);
+        charge();
+    }
+
+    public Component component() {
+        return component;
+    }
+
+    public Action action(int number) {
+        return space.action(number);
+    }
+
+    /** See {@link GrowingSpace#steps}. */
+    public int[] steps(int value, BitSet possible) {
+        int[] steps = space.steps(value, possible);
+        charge();
+        return steps;
+    }
+
+    /** See {@link GrowingSpace#tick}. */
+    public int[] tick(int value) {
+        int[] tick = space.tick(value);
+        charge();
+        return tick;
+    }
+
+    @Override
+    public List<Integer> places() {
+        return component.places();
+    }
+
+    @Override
+    public int exploredStates() {
+        return space.size() - reusedStates;
+    }
+
+    @Override
+    public State state(int value) {
+        return space.state(value);
+    }
+
+    @Override
+    public int value(State state) {
+        int value = space.number(state);
+        charge();
+        return value;
+    }
+
+    @Override
+    public int later(int value, long units) {
+        int later = space.later(value, units);
+        charge();
+        return later;
+    }
+
+    private void charge() {
+        int states = space.size() - chargedStates;
+        int actions = space.actionCount() - chargedActions;
+        if (states + actions == 0) {
+            return;
+        }
+        if (space.size() > MAX_STATES) {
+            throw new SpaceLimitException("a component has too many states");
+        }
+        chargedStates += states;
+        chargedActions += actions;
+        meter.allocate(states * (BYTES_PER_STATE + (long) BYTES_PER_PLACE * places().size())
+                + (long) BYTES_PER_ACTION * actions);
+        meter.spend(WORK_PER_NEW_MOVE * (states + actions));
+    }
+}

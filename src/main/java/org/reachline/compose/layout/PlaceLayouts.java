@@ -1,0 +1,66 @@
+package org.reachline.compose.layout;
+
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Rules;
+import org.reachline.model.Transition;
+import org.reachline.space.SpaceLimitException;
+/** Lays out a task that is one plain Petri net, which has no modules to serve as components. */
+public final class PlaceLayouts {
+    private PlaceLayouts() {}
+
+    /** Returns the layout of the task's only configuration, or nothing if the task is not such a net. */
+    public static Optional<Layout> of(Model model, Meter meter) {
+        Configuration net = model.configurations().getFirst();
+        boolean plain = model.configurations().size() == 1
+                && model.rules().firing() == Rules.Firing.SINGLE
+                && net.instances().size() == 1
+                && net.instances().getFirst().children().isEmpty()
+                && !net.places().isEmpty()
+                && net.transitions().stream().allMatch(Transition::spontaneous)
+                && Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0);
+        if (!plain) {
+            return Optional.empty();
+        }
+        if (net.places().size() > Layout.MAX_LEVELS) {
+            throw new SpaceLimitException("the net has more than " + Layout.MAX_LEVELS + " places");
+        }
+        List<int[]> edges = net.transitions().stream().map(PlaceLayouts::touched).toList();
+        int[] order = LinearOrder.of(net.places().size(), edges);
+        if (lean(order, edges) < 0 != Boolean.getBoolean("rev")) {
+            Ints.reverse(order);
+        }
+        return Optional.of(new Layout.OfPlaces(Arrays.stream(order)
+                .mapToObj(place -> new PlaceLevel(place, net.places().get(place).tokens(), meter))
+                .toList()));
+    }
+
+    private static int[] touched(Transition transition) {
+        return Stream.of(
+                        transition.takes().stream().map(Transition.Take::place),
+                        transition.puts().stream().map(Transition.Put::place),
+                        transition.tests().stream().map(Transition.Test::place))
+                .flatMap(Function.identity())
+                .mapToInt(Integer::intValue)
+                .filter(place -> place != Transition.Test.NO_PLACE)
+                .distinct()
+                .toArray();
+    }
+
+    /** Positive if transitions start lower in this order than in its reverse, which suits saturation. */
+    private static long lean(int[] order, List<int[]> edges) {
+        int[] positions = LinearOrder.positions(order);
+        return edges.stream()
+                .filter(edge -> edge.length > 0)
+                .map(edge -> Arrays.stream(edge).map(place -> positions[place]).summaryStatistics())
+                .mapToLong(range -> range.getMin() + range.getMax() - (order.length - 1L))
+                .sum();
+    }
+}

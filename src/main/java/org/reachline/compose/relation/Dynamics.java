@@ -1,0 +1,82 @@
+package org.reachline.compose.relation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.layout.Layout;
+import org.reachline.model.Configuration;
+import org.reachline.model.Rules;
+/**
+ * How the states of one configuration change. Arcs of steps are labelled with the transitions that they fire.
+ *
+ * @param stepsByLevel for each level, steps that touch nothing above it; together they are all steps, some perhaps twice
+ * @param step every step exactly once, over whole states
+ * @param tick one unit of waiting where nothing is due; the identity if the configuration has no clocks
+ */
+public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Relation tick) {
+    public static Dynamics of(Configuration configuration, Rules rules, Layout layout, Relations relations, Meter meter) {
+        return switch (layout) {
+            case Layout.OfPlaces places ->
+                ofSteps(new PlaceSteps(places.levels(), relations).byLevel(configuration), Relation.IDENTITY, relations);
+            case Layout.OfComponents components ->
+                ofComponents(configuration, rules, new Wiring(configuration, components.levels()), relations, meter);
+        };
+    }
+
+    public boolean timed() {
+        return tick != Relation.IDENTITY;
+    }
+
+    private static Dynamics ofComponents(
+            Configuration configuration, Rules rules, Wiring wiring, Relations relations, Meter meter) {
+        record Reach(int startLevel, BitSet support) {}
+        Constraints constraints = new Constraints(meter);
+        List<Integer> spontaneous = wiring.spontaneous();
+        Map<Reach, List<Integer>> groups = spontaneous.stream()
+                .collect(Collectors.groupingBy(
+                        starter -> new Reach(wiring.levelOfTransition(starter), wiring.support(wiring.cone(List.of(starter)))),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        List<List<Relation>> steps = Stream.<List<Relation>>generate(ArrayList::new)
+                .limit(wiring.levels().size())
+                .toList();
+        groups.forEach((reach, starters) -> {
+            int top = reach.support().nextSetBit(0);
+            steps.get(top).add(JointMove.steps(wiring, relations, constraints, starters, top));
+        });
+        boolean timed = Arrays.stream(configuration.clockStops()).anyMatch(stop -> stop > 0);
+        Relation tick = timed ? JointMove.tick(wiring, relations, constraints) : Relation.IDENTITY;
+        if (rules.firing() == Rules.Firing.SINGLE || spontaneous.isEmpty()) {
+            return ofSteps(steps, tick, relations);
+        }
+        // Steps that start in one place are concurrent steps too, and let saturation do most of the work low down.
+        Relation concurrent = JointMove.steps(wiring, relations, constraints, spontaneous, 0);
+        steps.getFirst().add(concurrent);
+        return new Dynamics(unite(steps, relations), concurrent, tick);
+    }
+
+    private static Dynamics ofSteps(List<List<Relation>> steps, Relation tick, Relations relations) {
+        List<Optional<Relation>> byLevel = unite(steps, relations);
+        Optional<Relation> below = Optional.empty();
+        for (Optional<Relation> here : byLevel.reversed()) {
+            List<Relation> members = Stream.concat(here.stream(), below.map(relations::above).stream()).toList();
+            below = members.isEmpty() ? Optional.empty() : Optional.of(relations.union(members));
+        }
+        return new Dynamics(byLevel, below.orElseGet(() -> relations.union(List.of())), tick);
+    }
+
+    private static List<Optional<Relation>> unite(List<List<Relation>> steps, Relations relations) {
+        return steps.stream()
+                .map(members -> members.isEmpty() ? Optional.<Relation>empty() : Optional.of(relations.union(members)))
+                .toList();
+    }
+}

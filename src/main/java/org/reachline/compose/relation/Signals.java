@@ -1,0 +1,135 @@
+package org.reachline.compose.relation;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.model.Transition;
+import org.reachline.space.Action;
+import org.reachline.space.Input;
+import org.reachline.space.Literal;
+
+/**
+ * The signals that pass between levels when only some transitions matter: whether a driver fires, and whether a tested
+ * place has enough tokens. It states each local move as a constraint on them.
+ */
+final class Signals {
+    private final Wiring wiring;
+    private final Constraints constraints;
+    private final BitSet transitions;
+    private final Map<Integer, Integer> drivers = new HashMap<>();
+    private final Map<Input.Condition, Integer> conditions = new HashMap<>();
+    private final List<Integer> lastLevels = new ArrayList<>();
+    private final Map<Integer, List<Shown>> shown = new HashMap<>();
+
+    private record Shown(int localPlace, int threshold, int signal) {}
+
+    Signals(Wiring wiring, Constraints constraints, BitSet transitions) {
+        this.wiring = wiring;
+        this.constraints = constraints;
+        this.transitions = transitions;
+        transitions.stream()
+                .boxed()
+                .sorted(Comparator.comparingInt(wiring::levelOfTransition))
+                .forEach(this::register);
+        conditions.forEach((condition, signal) -> {
+            int level = wiring.levelOfPlace(condition.place());
+            int localPlace = wiring.levels().get(level).places().indexOf(condition.place());
+            shown.computeIfAbsent(level, _ -> new ArrayList<>()).add(new Shown(localPlace, condition.threshold(), signal));
+        });
+    }
+
+    /** Returns the signals that no level below this one sets or reads. */
+    BitSet endingAt(int level) {
+        BitSet ending = new BitSet();
+        IntStream.range(0, lastLevels.size()).filter(signal -> lastLevels.get(signal) == level).forEach(ending::set);
+        return ending;
+    }
+
+    /** Returns what a level's state says about the conditions that others read. */
+    int ofState(int level, int value) {
+        int constraint = Constraints.TRUE;
+        int[] marking = wiring.levels().get(level).state(value).marking();
+        for (Shown test : shown.getOrDefault(level, List.of())) {
+            constraint = constraints.and(
+                    constraint, constraints.signal(test.signal(), marking[test.localPlace()] >= test.threshold()));
+        }
+        return constraint;
+    }
+
+    /** Returns an action's guard, and what it says about the drivers that others follow. */
+    int ofAction(int level, Action action) {
+        int constraint = all(level, action.needs());
+        for (List<Literal> literals : action.unless()) {
+            constraint = constraints.and(constraint, constraints.not(all(level, literals)));
+        }
+        List<Integer> own = wiring.levels().get(level).component().transitions();
+        for (int local = 0; local < own.size(); local++) {
+            Integer signal = drivers.get(own.get(local));
+            if (signal != null) {
+                constraint = constraints.and(constraint, constraints.signal(signal, action.fired().contains(local)));
+            }
+        }
+        return constraint;
+    }
+
+    /**
+     * Returns the conjunction of some literals. They come from one or more transitions' guards; if one of them is a
+     * condition that the level does not read here, they belong to a transition that cannot be triggered.
+     */
+    private int all(int level, List<Literal> literals) {
+        int all = Constraints.TRUE;
+        for (Literal literal : literals) {
+            int holds = Constraints.FALSE;
+            switch (wiring.levels().get(level).component().inputs().get(literal.input())) {
+                case Input.Event event -> {
+                    for (int driver : event.drivers()) {
+                        Integer signal = drivers.get(driver);
+                        if (signal != null) {
+                            holds = constraints.or(holds, constraints.signal(signal, true));
+                        }
+                    }
+                }
+                case Input.Condition condition -> {
+                    Integer signal = conditions.get(condition);
+                    if (signal == null) {
+                        return Constraints.FALSE;
+                    }
+                    holds = constraints.signal(signal, true);
+                }
+            }
+            all = constraints.and(all, literal.holds() ? holds : constraints.not(holds));
+        }
+        return all;
+    }
+
+    private void register(int transition) {
+        int reader = wiring.levelOfTransition(transition);
+        for (List<Integer> trigger : wiring.transition(transition).triggers()) {
+            for (int driver : trigger) {
+                if (transitions.get(driver)) {
+                    register(drivers, driver, wiring.levelOfTransition(driver), reader);
+                }
+            }
+        }
+        for (Transition.Test test : wiring.transition(transition).tests()) {
+            if (test.place() != Transition.Test.NO_PLACE) {
+                Input.Condition condition = new Input.Condition(test.place(), test.threshold());
+                register(conditions, condition, wiring.levelOfPlace(test.place()), reader);
+            }
+        }
+    }
+
+    private <T> void register(Map<T, Integer> signals, T source, int owner, int reader) {
+        if (owner != reader) {
+            int signal = signals.computeIfAbsent(source, _ -> {
+                lastLevels.add(owner);
+                return lastLevels.size() - 1;
+            });
+            lastLevels.set(signal, Math.max(lastLevels.get(signal), reader));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package org.reachline.compose.relation;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.compose.layout.ComponentLevel;
+import org.reachline.model.Configuration;
+import org.reachline.model.Transition;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+
+/** Tells on which level each place and transition of a configuration lies, and how far a step can spread. */
+final class Wiring {
+    private final Configuration configuration;
+    private final List<ComponentLevel> levels;
+    private final int[] levelOfPlace;
+    private final int[] levelOfTransition;
+    private final ListMultimap<Integer, Integer> followers = ArrayListMultimap.create();
+
+    Wiring(Configuration configuration, List<ComponentLevel> levels) {
+        this.configuration = configuration;
+        this.levels = levels;
+        levelOfPlace = new int[configuration.places().size()];
+        levelOfTransition = new int[configuration.transitions().size()];
+        for (int level = 0; level < levels.size(); level++) {
+            for (int place : levels.get(level).places()) {
+                levelOfPlace[place] = level;
+            }
+            for (int transition : levels.get(level).component().transitions()) {
+                levelOfTransition[transition] = level;
+                transition(transition).triggers().stream()
+                        .flatMap(List::stream)
+                        .forEach(driver -> followers.put(driver, transition));
+            }
+        }
+    }
+
+    List<ComponentLevel> levels() {
+        return levels;
+    }
+
+    Transition transition(int index) {
+        return configuration.transitions().get(index);
+    }
+
+    int levelOfPlace(int place) {
+        return levelOfPlace[place];
+    }
+
+    int levelOfTransition(int transition) {
+        return levelOfTransition[transition];
+    }
+
+    List<Integer> spontaneous() {
+        return IntStream.range(0, levelOfTransition.length)
+                .filter(index -> transition(index).spontaneous())
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the transitions that a step could contain if it starts with some of these. */
+    BitSet cone(List<Integer> starters) {
+        BitSet cone = new BitSet();
+        Deque<Integer> open = new ArrayDeque<>(starters);
+        while (!open.isEmpty()) {
+            int transition = open.remove();
+            if (!cone.get(transition)) {
+                cone.set(transition);
+                open.addAll(followers.get(transition));
+            }
+        }
+        return cone;
+    }
+
+    /** Returns the levels that these transitions change or test. */
+    BitSet support(BitSet transitions) {
+        BitSet support = new BitSet();
+        transitions.stream().forEach(transition -> {
+            support.set(levelOfTransition[transition]);
+            transition(transition).tests().stream()
+                    .filter(test -> test.place() != Transition.Test.NO_PLACE)
+                    .forEach(test -> support.set(levelOfPlace[test.place()]));
+        });
+        return support;
+    }
+}

@@ -18,6 +18,7 @@ import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
+
 /** One run of the composer on one task. */
 final class Attempt {
     private static final BigInteger MAX_REPORTED = BigInteger.valueOf(Long.MAX_VALUE);
@@ -48,15 +49,22 @@ final class Attempt {
             long t1 = System.nanoTime();
             estimate(found);
             reachability = null;
-            List<Share> shares =
-                    symbolic.modes.stream().map(mode -> Census.of(symbolic, mode, found)).toList();
+            List<Share> shares = symbolic.modes.stream()
+                    .map(mode -> Census.of(symbolic, mode, found))
+                    .toList();
             long t2 = System.nanoTime();
             List<Target> reachable = symbolic.modes.stream()
                     .flatMap(mode -> Target.all(symbolic, mode).stream()
                             .filter(target -> target.select().applyAsInt(found.moments(mode)) != Forest.EMPTY))
                     .toList();
             List<Witness> witnesses = WitnessSearch.find(symbolic, reachable);
-            if (Boolean.getBoolean("t")) System.err.printf("[reach %d census %d witness %d work %dk] ", (t1 - t0) / 1000000, (t2 - t1) / 1000000, (System.nanoTime() - t2) / 1000000, meter.work() / 1000);
+            if (Boolean.getBoolean("t"))
+                System.err.printf(
+                        "[reach %d census %d witness %d work %dk] ",
+                        (t1 - t0) / 1000000,
+                        (t2 - t1) / 1000000,
+                        (System.nanoTime() - t2) / 1000000,
+                        meter.work() / 1000);
             return new Composition(new Outcome(true, shares, witnesses, work(layouts)), List.copyOf(components));
         }
     }

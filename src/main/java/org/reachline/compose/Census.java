@@ -6,13 +6,13 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
 import org.reachline.task.Share;
-import java.util.function.IntBinaryOperator;
 
 /**
  * Counts one configuration's states and edges. Waiting merges states, so edges are counted for each delay in turn, on
@@ -40,11 +40,13 @@ final class Census {
         boolean switchOnly = task.leaving(mode).stream()
                 .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
         int states = mode.dynamics().timed()
-                ? forest.union(entered, task.images.image(moments, mode.dynamics().step()))
+                ? forest.union(
+                        entered, task.images.image(moments, mode.dynamics().step()))
                 : moments;
         BigInteger count = task.counter.size(states);
         countEdges(states);
-        List<Integer> neverFired = IntStream.range(0, mode.configuration().transitions().size())
+        List<Integer> neverFired = IntStream.range(
+                        0, mode.configuration().transitions().size())
                 .filter(transition -> !fired.get(transition))
                 .boxed()
                 .toList();
@@ -60,19 +62,22 @@ final class Census {
         Map<Passage, Relation> keptStill = new LinkedHashMap<>();
         for (Passage passage : task.leaving(mode)) {
             passage.carry()
-                    .ifPresent(carry -> keptStill.put(passage, task.relations.unchanging(mode.dynamics().tick(), carry::keeps)));
+                    .ifPresent(carry -> keptStill.put(
+                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keeps)));
         }
         try (Forest.Root waiting = forest.hold(states)) {
             IntBinaryOperator before = (_, value) -> value;
             for (long delay = 1; waiting.get() != Forest.EMPTY; delay++) {
                 IntBinaryOperator now = after(delay);
                 try (Relations scratch = new Relations(forest)) {
-                    int able = task.images.image(waiting.get(), scratch.test(mode.dynamics().tick(), before));
+                    int able = task.images.image(
+                            waiting.get(), scratch.test(mode.dynamics().tick(), before));
                     waiting.set(forest.difference(able, task.images.image(able, scratch.test(mode.still(), before))));
                     add(waiting.get(), scratch.test(mode.dynamics().step(), now));
                     for (Map.Entry<Passage, Relation> entry : keptStill.entrySet()) {
                         // A switch has one more target whenever the wait has changed what it keeps.
-                        int open = task.images.image(waiting.get(), entry.getKey().guard());
+                        int open =
+                                task.images.image(waiting.get(), entry.getKey().guard());
                         add(open, Relation.IDENTITY);
                         edges = edges.subtract(task.counter.pairs(open, scratch.test(entry.getValue(), before), fired));
                     }

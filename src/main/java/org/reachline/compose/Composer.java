@@ -7,6 +7,7 @@ import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
+
 /**
  * Answers tasks by composition, with the same counts and verdicts as exploring them state by state. Thread-safe; one
  * serves a whole process, and all its compositions together keep within a share of the heap.

@@ -6,13 +6,21 @@ import org.reachline.compose.layout.Layout;
 import org.reachline.compose.relation.Dynamics;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
+
 /**
  * One configuration, ready for work on sets. Its sets hold <em>moments</em>: the states of the graph, and the states
  * passed while waiting in them.
  *
  * @param still keeps the moments at which time may pass and changes nothing
  */
-record Mode(int index, Configuration configuration, Layout layout, Dynamics dynamics, Saturation saturation, Relation still, FormulaFilters filters) {
+record Mode(
+        int index,
+        Configuration configuration,
+        Layout layout,
+        Dynamics dynamics,
+        Saturation saturation,
+        Relation still,
+        FormulaFilters filters) {
     int[] declared() {
         return new int[layout.levels().size()];
     }

@@ -3,6 +3,7 @@ package org.reachline.compose;
 import java.math.BigInteger;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
+
 /** Finds all moments of a task, and the states by which each configuration is entered. */
 final class Reachability {
     private final SymbolicTask task;
@@ -28,7 +29,9 @@ final class Reachability {
     /** Returns about how many moments are known so far. It may be called from within {@link #run}. */
     BigInteger known() {
         return task.modes.stream()
-                .map(mode -> task.counter.size(moments(mode)).max(task.counter.size(mode.saturation().partialResult())))
+                .map(mode -> task.counter
+                        .size(moments(mode))
+                        .max(task.counter.size(mode.saturation().partialResult())))
                 .reduce(BigInteger.ZERO, BigInteger::add);
     }
 
@@ -52,7 +55,7 @@ final class Reachability {
 
     private void extend(Mode mode) {
         Forest.Root all = moments.get(mode.index());
-        int strategy = Integer.getInteger("s", 1);
+        int strategy = Integer.getInteger("s", 3);
         int rounds = 0;
         try (Forest.Root wave = forest.hold(mode.saturation().close(entered(mode)))) {
             while (true) {
@@ -63,15 +66,22 @@ final class Reachability {
                 }
                 rounds++;
                 if (strategy == 1) {
-                    wave.set(mode.saturation().closedImage(wave.get(), mode.dynamics().tick()));
+                    wave.set(mode.saturation()
+                            .closedImage(wave.get(), mode.dynamics().tick()));
                 } else if (strategy == 2) {
-                    wave.set(mode.saturation().closedImage(all.get(), mode.dynamics().tick()));
+                    wave.set(mode.saturation()
+                            .closedImage(all.get(), mode.dynamics().tick()));
                 } else if (strategy == 3) {
-                    wave.set(mode.saturation().closedImage(forest.difference(wave.get(), before), mode.dynamics().tick()));
+                    wave.set(mode.saturation()
+                            .closedImage(
+                                    forest.difference(wave.get(), before),
+                                    mode.dynamics().tick()));
                 }
                 forest.tidy();
             }
         }
-        if (Boolean.getBoolean("v")) System.err.println("rounds " + rounds + " moments " + task.counter.size(all.get()) + " work " + forest.meter.work());
+        if (Boolean.getBoolean("v"))
+            System.err.println(
+                    "rounds " + rounds + " moments " + task.counter.size(all.get()) + " work " + forest.meter.work());
     }
 }

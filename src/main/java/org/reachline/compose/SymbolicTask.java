@@ -1,9 +1,9 @@
 package org.reachline.compose;
 
-import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Counter;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Images;
@@ -19,6 +19,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.task.Task;
+
 /** A task with all its configurations and switches as relations in one forest. Not thread-safe. */
 final class SymbolicTask {
     final Forest forest;
@@ -41,7 +42,13 @@ final class SymbolicTask {
             Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, meter);
             Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
             modes.add(new Mode(
-                    modes.size(), configuration, layout, dynamics, saturation, relations.unchanging(dynamics.tick(), _ -> true), new FormulaFilters(layout, relations)));
+                    modes.size(),
+                    configuration,
+                    layout,
+                    dynamics,
+                    saturation,
+                    relations.unchanging(dynamics.tick(), _ -> true),
+                    new FormulaFilters(layout, relations)));
         }
         for (Switch change : model.switches()) {
             Optional<Carry> carry = change.target() == Switch.OUTSIDE
@@ -54,7 +61,9 @@ final class SymbolicTask {
     }
 
     List<Passage> leaving(Mode mode) {
-        return passages.stream().filter(passage -> passage.source() == mode.index()).toList();
+        return passages.stream()
+                .filter(passage -> passage.source() == mode.index())
+                .toList();
     }
 
     /** Returns the declared state of a configuration that the task starts in, and the empty set for any other. */

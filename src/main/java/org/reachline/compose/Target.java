@@ -2,11 +2,11 @@ package org.reachline.compose;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.task.Goal;
-import java.util.function.IntUnaryOperator;
 
 /** A goal, and the way to select the moments that meet it from a set. */
 record Target(Goal goal, IntUnaryOperator select) {
@@ -16,7 +16,8 @@ record Target(Goal goal, IntUnaryOperator select) {
         targets.add(new Target(new Goal(Goal.Kind.DEADLOCK, mode.index(), 0), moments -> dead(task, mode, moments)));
         List<Invariant> invariants = mode.configuration().invariants();
         for (int index = 0; index < invariants.size(); index++) {
-            Relation broken = mode.filters().of(new Formula.Not(invariants.get(index).formula()));
+            Relation broken =
+                    mode.filters().of(new Formula.Not(invariants.get(index).formula()));
             targets.add(new Target(
                     new Goal(Goal.Kind.INVARIANT, mode.index(), index), moments -> task.images.image(moments, broken)));
         }

@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +14,7 @@ import org.reachline.compose.diagram.Relation;
 import org.reachline.model.Move;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
+
 /**
  * Finds paths to goals that are known to be reachable. It runs the task forward in rounds, each a unit of time or a
  * switch, only until the goals are met, and then walks back through the rounds. So a path takes the least time, and
@@ -38,7 +40,10 @@ final class WitnessSearch {
             Round round = search.advance();
             for (Target target : reachable) {
                 if (!found.containsKey(target)) {
-                    int met = target.select().applyAsInt(round.moments().get(target.goal().configuration()).get());
+                    int met = target.select()
+                            .applyAsInt(round.moments()
+                                    .get(target.goal().configuration())
+                                    .get());
                     if (met != Forest.EMPTY) {
                         found.put(target, search.walkBack(target.goal(), met));
                     }
@@ -51,16 +56,21 @@ final class WitnessSearch {
 
     private Round advance() {
         List<Forest.Root> starts = task.holdEach(rounds.isEmpty() ? task::start : this::nextStarts);
-        rounds.add(new Round(starts, task.holdEach(mode -> mode.saturation().close(starts.get(mode.index()).get()))));
+        rounds.add(new Round(
+                starts,
+                task.holdEach(
+                        mode -> mode.saturation().close(starts.get(mode.index()).get()))));
         return rounds.getLast();
     }
 
     private int nextStarts(Mode mode) {
         List<Forest.Root> last = rounds.getLast().moments();
-        int starts = task.images.image(last.get(mode.index()).get(), mode.dynamics().tick());
+        int starts =
+                task.images.image(last.get(mode.index()).get(), mode.dynamics().tick());
         for (Passage passage : task.passages) {
             if (passage.target() == mode.index()) {
-                starts = forest.union(starts, task.cross(passage, last.get(passage.source()).get()));
+                starts = forest.union(
+                        starts, task.cross(passage, last.get(passage.source()).get()));
             }
         }
         return starts;
@@ -86,7 +96,8 @@ final class WitnessSearch {
             for (Passage passage : task.passages) {
                 if (passage.target() == mode.index()) {
                     int open = task.images.image(before.get(passage.source()).get(), passage.guard());
-                    targets = task.images.image(open, passage.carry().orElseThrow().leadingTo(start));
+                    targets = task.images.image(
+                            open, passage.carry().orElseThrow().leadingTo(start));
                     if (targets != Forest.EMPTY) {
                         backward.addFirst(new Move.Reconfigure(0, passage.index()));
                         mode = task.modes.get(passage.source());
@@ -113,7 +124,8 @@ final class WitnessSearch {
         int[] state = start;
         for (int ring : rings.reversed()) {
             int[] next = forest.first(forest.intersection(task.images.image(forest.singleton(state), step), ring));
-            steps.add(new Move.Fire(0, Images.labels(step, state, next).stream().sorted().toList()));
+            steps.add(new Move.Fire(
+                    0, Images.labels(step, state, next).stream().sorted().toList()));
             state = next;
         }
         steps.reversed().forEach(moves::addFirst);
@@ -123,10 +135,11 @@ final class WitnessSearch {
     /** A wait after the last move is no part of a path. */
     private static void delayFirst(Deque<Move> moves) {
         if (!moves.isEmpty()) {
-            moves.addFirst(switch (moves.removeFirst()) {
-                case Move.Fire fire -> new Move.Fire(fire.delay() + 1, fire.transitions());
-                case Move.Reconfigure change -> new Move.Reconfigure(change.delay() + 1, change.switchIndex());
-            });
+            moves.addFirst(
+                    switch (moves.removeFirst()) {
+                        case Move.Fire fire -> new Move.Fire(fire.delay() + 1, fire.transitions());
+                        case Move.Reconfigure change -> new Move.Reconfigure(change.delay() + 1, change.switchIndex());
+                    });
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.compose.diagram;
 
 import java.util.List;
+
 /** One thing that a relation may do with a value, and the head of a list of the others. */
 public final class Arc {
     /** The empty list. */

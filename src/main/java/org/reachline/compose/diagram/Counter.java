@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+
 /** Counts vectors and pairs exactly. It makes no nodes, so it may be called in the middle of another operation. */
 public final class Counter {
     private static final int BYTES_PER_LARGE_COUNT = 96;

@@ -1,11 +1,13 @@
 package org.reachline.compose.diagram;
 
-import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+
 /**
  * Holds sets of equally long vectors of small numbers, and combines them. A set is an int, and equal sets are equal
  * ints. It stays valid until the next {@link #tidy()}, unless a {@link Root} holds it.
@@ -131,7 +133,8 @@ public final class Forest {
             old.free();
             cache.clear();
             liveBytes = nodes.usedBytes();
-            if (Boolean.getBoolean("v")) System.err.println("gc " + (bytes >> 10) + " -> " + (liveBytes >> 10) + " KiB, nodes " + nodes.count());
+            if (Boolean.getBoolean("v"))
+                System.err.println("gc " + (bytes >> 10) + " -> " + (liveBytes >> 10) + " KiB, nodes " + nodes.count());
         }
     }
 
@@ -144,6 +147,7 @@ public final class Forest {
     }
 
     int finish(NodeBuilder builder) {
+        meter.spend(1 + builder.width());
         openBuilders--;
         int base = push(2 * builder.width());
         return pop(base, builder.drainTo(stack, base));
@@ -159,6 +163,7 @@ public final class Forest {
         int b = Nodes.first(right);
         int aEnd = all.end(left);
         int bEnd = all.end(right);
+        meter.spend((aEnd - a + bEnd - b) / 2);
         int base = push(aEnd - a + bEnd - b);
         int top = base;
         while (a < aEnd || b < bEnd) {
@@ -190,6 +195,7 @@ public final class Forest {
         Nodes all = nodes;
         int b = Nodes.first(right);
         int bEnd = all.end(right);
+        meter.spend(all.width(left));
         int base = push(2 * all.width(left));
         int top = base;
         for (int a = Nodes.first(left), aEnd = all.end(left); a < aEnd; a += 2) {
@@ -228,7 +234,7 @@ public final class Forest {
 
     /** Sets aside room on the stack for the edges of a node, and returns where it starts. */
     private int push(int cells) {
-        meter.spend(1 + cells / 2);
+
         if (stackSize + cells > stack.length) {
             stack = meter.resize(stack, 2 * (stackSize + cells));
         }

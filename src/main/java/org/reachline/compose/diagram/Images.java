@@ -1,11 +1,13 @@
 package org.reachline.compose.diagram;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+
 /** Applies relations to sets, forward and backward. */
 public final class Images {
     private final Forest forest;

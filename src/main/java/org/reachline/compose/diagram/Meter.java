@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
+
 /** Accounts for the work and the memory of one composition. Closing it gives all memory back. */
 public final class Meter implements AutoCloseable {
     private static final int WORK_BETWEEN_POLLS = 1 << 15;

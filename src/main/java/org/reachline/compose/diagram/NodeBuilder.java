@@ -1,6 +1,7 @@
 package org.reachline.compose.diagram;
 
 import java.util.Arrays;
+
 /** A node under construction. It takes edges in any order, and queues the values whose child has grown. */
 final class NodeBuilder {
     static final int NO_VALUE = -1;
@@ -51,7 +52,7 @@ final class NodeBuilder {
 
     /** Queues a value that has a child. */
     void enqueue(int value) {
-        if ((grown[value >>> 6] & 1L << value) == 0) {
+        if ((grown[value >>> 6] & (1L << value)) == 0) {
             grown[value >>> 6] |= 1L << value;
             grownCount++;
         }
@@ -64,7 +65,7 @@ final class NodeBuilder {
             return NO_VALUE;
         }
         int word = cursor >>> 6;
-        long bits = grown[word] & -1L << cursor << 1;
+        long bits = grown[word] & (-2L << cursor);
         while (bits == 0) {
             word = word >= highWord ? lowWord : Math.max(word + 1, lowWord);
             bits = grown[word];

@@ -2,6 +2,7 @@ package org.reachline.compose.diagram;
 
 import java.util.Arrays;
 import org.reachline.task.NoVerdictException;
+
 /**
  * The nodes of all diagrams, each stored once. A node is an offset into one array, which holds its number of edges and
  * then a value and a child for each, by ascending value. No level is skipped, so equal sets are the same node.
@@ -72,7 +73,7 @@ final class Nodes {
         for (int edge = from; edge < to; edge += 2) {
             mixed = Long.rotateLeft(mixed, 23) + (((long) edges[edge] << 32) + edges[edge + 1]) * MIXER;
         }
-        int hash = (int) ((mixed ^ mixed >>> 29) * MIXER >>> 32);
+        int hash = (int) (((mixed ^ (mixed >>> 29)) * MIXER) >>> 32);
         int mask = table.length - 1;
         int slot = hash & mask;
         for (long entry = table[slot]; entry != 0; entry = table[slot]) {

@@ -1,9 +1,10 @@
 package org.reachline.compose.diagram;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relation between the vectors that start at one level. Its arcs for a value are worked out when first asked for.

@@ -49,8 +49,12 @@ public final class Relations implements AutoCloseable {
 
     /** Returns the pairs of a relation over whole vectors that do not change the given levels. */
     public Relation unchanging(Relation relation, IntPredicate levels) {
-        return derive(relation, 0, new HashMap<>(), (_, value) -> value, (level, value, target) ->
-                levels.test(level) && target != value ? NodeBuilder.NO_VALUE : target);
+        return derive(
+                relation,
+                0,
+                new HashMap<>(),
+                (_, value) -> value,
+                (level, value, target) -> levels.test(level) && target != value ? NodeBuilder.NO_VALUE : target);
     }
 
     /**
@@ -77,16 +81,19 @@ public final class Relations implements AutoCloseable {
         if (base == Relation.IDENTITY) {
             return base;
         }
-        return derived.computeIfAbsent(base, _ -> of(value -> {
-            Arc all = Arc.END;
-            for (Arc arc = base.arcs(view.applyAsInt(level, value)); arc != Arc.END; arc = arc.next) {
-                int target = retarget.apply(level, value, arc.target);
-                if (target != NodeBuilder.NO_VALUE) {
-                    all = new Arc(target, derive(arc.below, level + 1, derived, view, retarget), arc.labels, all);
-                }
-            }
-            return all;
-        }));
+        return derived.computeIfAbsent(
+                base,
+                _ -> of(value -> {
+                    Arc all = Arc.END;
+                    for (Arc arc = base.arcs(view.applyAsInt(level, value)); arc != Arc.END; arc = arc.next) {
+                        int target = retarget.apply(level, value, arc.target);
+                        if (target != NodeBuilder.NO_VALUE) {
+                            all = new Arc(
+                                    target, derive(arc.below, level + 1, derived, view, retarget), arc.labels, all);
+                        }
+                    }
+                    return all;
+                }));
     }
 
     private void charge(long more) {

@@ -1,10 +1,10 @@
 package org.reachline.compose.diagram;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.HashMap;
+
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntUnaryOperator;
+
 /** Maps vectors to vectors of another shape: it drops some levels, translates the others and fills new ones with 0. */
 public final class Reshaping {
     private final Forest forest;

@@ -1,6 +1,7 @@
 package org.reachline.compose.diagram;
 
 import java.util.Arrays;
+
 /** Remembers recent results of operations on nodes. A newer result may push out an older one. */
 final class ResultCache {
     static final int MISSING = -1;
@@ -88,6 +89,6 @@ final class ResultCache {
 
     private int slot(long key, int other) {
         long mixed = key * MIXER;
-        return 2 * (int) (((mixed ^ mixed >>> 32) + other) * MIXER >>> shift);
+        return 2 * (int) ((((mixed ^ (mixed >>> 32)) + other) * MIXER) >>> shift);
     }
 }

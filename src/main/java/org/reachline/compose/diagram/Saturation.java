@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import java.util.function.IntConsumer;
 
 /**
  * Closes sets under some relations by saturation: each node is closed under the relations that start at its level as

@@ -11,14 +11,14 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.layout.Kinship.Site;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
-import org.reachline.space.SpaceLimitException;
-import org.reachline.space.Spaces;
-import org.reachline.compose.layout.Kinship.Site;
 import org.reachline.space.Component;
 import org.reachline.space.Input;
+import org.reachline.space.SpaceLimitException;
+import org.reachline.space.Spaces;
 
 /**
  * Lays out a modular task. An instance is one level if its space is small, and is split into its children if not. Kept
@@ -64,7 +64,12 @@ public final class ComponentLayouts {
         }
         if (System.getProperty("order") != null) {
             List<String> names = List.of(System.getProperty("order").split(","));
-            order = Arrays.stream(order).boxed().sorted(Comparator.comparingInt(f -> names.indexOf(families.get(f).getFirst().site().instance().path()))).mapToInt(x -> x).toArray();
+            order = Arrays.stream(order)
+                    .boxed()
+                    .sorted(Comparator.comparingInt(f -> names.indexOf(
+                            families.get(f).getFirst().site().instance().path())))
+                    .mapToInt(x -> x)
+                    .toArray();
         }
         int[] order2 = order;
         return IntStream.range(0, model.configurations().size())
@@ -109,7 +114,10 @@ public final class ComponentLayouts {
             });
             present.forEach((family, component) -> component.inputs().stream()
                     .flatMap(input -> switch (input) {
-                        case Input.Event event -> event.drivers().stream().map(driver -> ofTransition[driver]).distinct();
+                        case Input.Event event ->
+                            event.drivers().stream()
+                                    .map(driver -> ofTransition[driver])
+                                    .distinct();
                         case Input.Condition condition -> Stream.of(ofPlace[condition.place()]);
                     })
                     .forEach(source -> signals.add(new int[] {source, family})));
@@ -123,7 +131,9 @@ public final class ComponentLayouts {
             for (Part part : families.get(family)) {
                 if (part.site().configuration() == configuration) {
                     levels.add(new ComponentLevel(part.component(), part.found(), meter));
-                    if (Boolean.getBoolean("v")) System.err.print(part.site().instance().path() + ":" + part.found().map(f -> f.space().size()).orElse(-1) + " ");
+                    if (Boolean.getBoolean("v"))
+                        System.err.print(part.site().instance().path() + ":"
+                                + part.found().map(f -> f.space().size()).orElse(-1) + " ");
                     observer.used(
                             configuration,
                             part.site().instance(),

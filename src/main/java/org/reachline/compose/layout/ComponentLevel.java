@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.State;
-import org.reachline.space.GrowingSpace;
-import org.reachline.space.Spaces;
-import org.reachline.space.SpaceLimitException;
 import org.reachline.space.Action;
 import org.reachline.space.Component;
+import org.reachline.space.GrowingSpace;
+import org.reachline.space.SpaceLimitException;
+import org.reachline.space.Spaces;
 
 /** A level for one component. It starts from the stored space if there is one, and accounts for what it adds. */
 public final class ComponentLevel implements Level {
@@ -30,7 +30,9 @@ public final class ComponentLevel implements Level {
         this.space = stored.map(known -> new GrowingSpace(component, known.space()))
                 .orElseGet(() -> new GrowingSpace(component));
         this.meter = meter;
-        reusedStates = stored.filter(known -> !known.built()).map(known -> known.space().size()).orElse(0);
+        reusedStates = stored.filter(known -> !known.built())
+                .map(known -> known.space().size())
+                .orElse(0);
         charge();
     }
 

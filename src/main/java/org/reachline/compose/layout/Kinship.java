@@ -2,6 +2,9 @@ package org.reachline.compose.layout;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,8 +12,6 @@ import java.util.Map;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 
 /** Groups the instances of a task, at every depth, into families of those that switches keep as one another. */
 final class Kinship {
@@ -48,7 +49,8 @@ final class Kinship {
     }
 
     List<List<Site>> children(List<Site> family) {
-        return familiesOf(family.stream().flatMap(site -> site.children().stream()).toList());
+        return familiesOf(
+                family.stream().flatMap(site -> site.children().stream()).toList());
     }
 
     private List<List<Site>> familiesOf(List<Site> members) {

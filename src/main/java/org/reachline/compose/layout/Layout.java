@@ -1,6 +1,7 @@
 package org.reachline.compose.layout;
 
 import java.util.List;
+
 /** The levels of one configuration from the top down. There is at least one, and each place is on exactly one. */
 public sealed interface Layout {
     /** The depth of recursion grows with the levels, and must fit a thread's default stack. */

@@ -2,6 +2,7 @@ package org.reachline.compose.layout;
 
 import java.util.List;
 import org.reachline.model.State;
+
 /** The places that one level of a diagram stands for, and their states by number. The declared state is number 0. */
 public sealed interface Level permits ComponentLevel, PlaceLevel {
     /** More states than this on one level mean a model that is unbounded, or not worth composing. */

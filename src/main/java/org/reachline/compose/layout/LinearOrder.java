@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+
 /**
  * Arranges the vertices of a hypergraph in a row so that its edges span few places. It starts from several
  * breadth-first orders, pulls vertices to the centres of their edges, then moves them one by one. Deterministic, and

@@ -12,6 +12,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.space.SpaceLimitException;
+
 /** Lays out a task that is one plain Petri net, which has no modules to serve as components. */
 public final class PlaceLayouts {
     private PlaceLayouts() {}
@@ -32,7 +33,8 @@ public final class PlaceLayouts {
         if (net.places().size() > Layout.MAX_LEVELS) {
             throw new SpaceLimitException("the net has more than " + Layout.MAX_LEVELS + " places");
         }
-        List<int[]> edges = net.transitions().stream().map(PlaceLayouts::touched).toList();
+        List<int[]> edges =
+                net.transitions().stream().map(PlaceLayouts::touched).toList();
         int[] order = LinearOrder.of(net.places().size(), edges);
         if (lean(order, edges) < 0 != Boolean.getBoolean("rev")) {
             Ints.reverse(order);

@@ -1,8 +1,9 @@
 package org.reachline.compose.relation;
 
-import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+
 /** What a switch does to states: kept levels carry over, and the target's other levels start as declared. */
 public final class Carry {
     private final Relations relations;
@@ -36,7 +38,10 @@ public final class Carry {
         }
         for (int level = 0; level < target.levels().size(); level++) {
             Level to = target.levels().get(level);
-            List<Integer> places = to.places().stream().filter(origins::containsKey).map(origins::get).toList();
+            List<Integer> places = to.places().stream()
+                    .filter(origins::containsKey)
+                    .map(origins::get)
+                    .toList();
             if (!places.isEmpty()) {
                 checkArgument(places.size() == to.places().size(), "a level is kept in part");
                 int sourceLevel = requireNonNull(sourceLevels.get(places.getFirst()));
@@ -45,7 +50,8 @@ public final class Carry {
                 bySource.put(sourceLevel, new Reshaping.Carried(sourceLevel, level, new Translation(from, to, locals)));
             }
         }
-        reshaping = new Reshaping(forest, List.copyOf(bySource.values()), target.levels().size());
+        reshaping = new Reshaping(
+                forest, List.copyOf(bySource.values()), target.levels().size());
     }
 
     public boolean keeps(int sourceLevel) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.compose.diagram.Meter;
+
 /**
  * Boolean functions of numbered signals, as binary decision diagrams. A function is an int, and equal functions are
  * equal ints. These stay tiny: they speak only of the signals that cross one cut between levels.

@@ -15,6 +15,7 @@ import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Layout;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
+
 /**
  * How the states of one configuration change. Arcs of steps are labelled with the transitions that they fire.
  *
@@ -23,10 +24,14 @@ import org.reachline.model.Rules;
  * @param tick one unit of waiting where nothing is due; the identity if the configuration has no clocks
  */
 public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Relation tick) {
-    public static Dynamics of(Configuration configuration, Rules rules, Layout layout, Relations relations, Meter meter) {
+    public static Dynamics of(
+            Configuration configuration, Rules rules, Layout layout, Relations relations, Meter meter) {
         return switch (layout) {
             case Layout.OfPlaces places ->
-                ofSteps(new PlaceSteps(places.levels(), relations).byLevel(configuration), Relation.IDENTITY, relations);
+                ofSteps(
+                        new PlaceSteps(places.levels(), relations).byLevel(configuration),
+                        Relation.IDENTITY,
+                        relations);
             case Layout.OfComponents components ->
                 ofComponents(configuration, rules, new Wiring(configuration, components.levels()), relations, meter);
         };
@@ -43,7 +48,8 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
         List<Integer> spontaneous = wiring.spontaneous();
         Map<Reach, List<Integer>> groups = spontaneous.stream()
                 .collect(Collectors.groupingBy(
-                        starter -> new Reach(wiring.levelOfTransition(starter), wiring.support(wiring.cone(List.of(starter)))),
+                        starter -> new Reach(
+                                wiring.levelOfTransition(starter), wiring.support(wiring.cone(List.of(starter)))),
                         LinkedHashMap::new,
                         Collectors.toList()));
         List<List<Relation>> steps = Stream.<List<Relation>>generate(ArrayList::new)
@@ -68,7 +74,8 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
         List<Optional<Relation>> byLevel = unite(steps, relations);
         Optional<Relation> below = Optional.empty();
         for (Optional<Relation> here : byLevel.reversed()) {
-            List<Relation> members = Stream.concat(here.stream(), below.map(relations::above).stream()).toList();
+            List<Relation> members = Stream.concat(here.stream(), below.map(relations::above).stream())
+                    .toList();
             below = members.isEmpty() ? Optional.empty() : Optional.of(relations.union(members));
         }
         return new Dynamics(byLevel, below.orElseGet(() -> relations.union(List.of())), tick);

@@ -14,6 +14,7 @@ import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
 import org.reachline.model.Formula;
+
 /** Makes filters that keep the states in which a formula holds. Each level fills in its places and passes on the rest. */
 public final class FormulaFilters {
     private static final Formula FALSE = new Formula.Or(List.of());
@@ -49,9 +50,11 @@ public final class FormulaFilters {
                 for (int local : locals) {
                     tokens.put(owner.places().get(local), owner.state(value).marking()[local]);
                 }
-                return byTokens.computeIfAbsent(tokens, _ -> Optional.of(fill(formula, tokens))
-                                .filter(rest -> !rest.equals(FALSE))
-                                .map(rest -> at(level + 1, rest)))
+                return byTokens.computeIfAbsent(
+                                tokens,
+                                _ -> Optional.of(fill(formula, tokens))
+                                        .filter(rest -> !rest.equals(FALSE))
+                                        .map(rest -> at(level + 1, rest)))
                         .map(below -> Arc.to(value, below))
                         .orElse(Arc.END);
             });
@@ -73,7 +76,9 @@ public final class FormulaFilters {
         return switch (formula) {
             case Formula.Not not -> {
                 Formula operand = fill(not.operand(), tokens);
-                yield operand.equals(FALSE) ? Formula.TRUE : operand.equals(Formula.TRUE) ? FALSE : new Formula.Not(operand);
+                yield operand.equals(FALSE)
+                        ? Formula.TRUE
+                        : operand.equals(Formula.TRUE) ? FALSE : new Formula.Not(operand);
             }
             case Formula.And and -> {
                 List<Formula> open = fillAll(and.operands(), tokens, Formula.TRUE);
@@ -108,7 +113,12 @@ public final class FormulaFilters {
 
     private static Formula.Sum fill(Formula.Sum sum, Map<Integer, Integer> tokens) {
         return new Formula.Sum(
-                sum.places().stream().filter(place -> !tokens.containsKey(place)).toList(),
-                sum.constant() + sum.places().stream().mapToLong(place -> tokens.getOrDefault(place, 0)).sum());
+                sum.places().stream()
+                        .filter(place -> !tokens.containsKey(place))
+                        .toList(),
+                sum.constant()
+                        + sum.places().stream()
+                                .mapToLong(place -> tokens.getOrDefault(place, 0))
+                                .sum());
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.compose.relation;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -55,13 +56,18 @@ final class JointMove {
     }
 
     /** Returns the steps that start with any of these transitions, as a relation of the level {@code top}. */
-    static Relation steps(Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters, int top) {
+    static Relation steps(
+            Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters, int top) {
         BitSet cone = wiring.cone(starters);
         Map<Integer, BitSet> possible = new HashMap<>();
         LocalMoves moves = (level, value) -> wiring.levels()
                 .get(level)
-                .steps(value, possible.computeIfAbsent(level, _ -> localPart(wiring.levels().get(level), cone)));
-        int lastStart = starters.stream().mapToInt(wiring::levelOfTransition).max().orElseThrow();
+                .steps(
+                        value,
+                        possible.computeIfAbsent(
+                                level, _ -> localPart(wiring.levels().get(level), cone)));
+        int lastStart =
+                starters.stream().mapToInt(wiring::levelOfTransition).max().orElseThrow();
         return new JointMove(wiring, relations, constraints, cone, wiring.support(cone), moves, lastStart)
                 .at(new Position(top, Constraints.TRUE, false));
     }
@@ -80,7 +86,9 @@ final class JointMove {
     private static BitSet localPart(ComponentLevel level, BitSet transitions) {
         List<Integer> own = level.component().transitions();
         BitSet local = new BitSet();
-        IntStream.range(0, own.size()).filter(index -> transitions.get(own.get(index))).forEach(local::set);
+        IntStream.range(0, own.size())
+                .filter(index -> transitions.get(own.get(index)))
+                .forEach(local::set);
         return local;
     }
 
@@ -124,8 +132,9 @@ final class JointMove {
         return effects.computeIfAbsent(level, _ -> new HashMap<>()).computeIfAbsent(number, _ -> {
             ComponentLevel owner = wiring.levels().get(level);
             Action action = owner.action(number);
-            List<Integer> fired =
-                    action.fired().stream().map(owner.component().transitions()::get).toList();
+            List<Integer> fired = action.fired().stream()
+                    .map(owner.component().transitions()::get)
+                    .toList();
             return new Effect(signals.ofAction(level, action), action.kind() == Action.Kind.START, fired);
         });
     }

@@ -14,6 +14,7 @@ import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.PlaceLevel;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
+
 /** The transitions of a plain Petri net as relations over its places. Equal tails are shared, and so are their results. */
 final class PlaceSteps {
     private final List<PlaceLevel> levels;
@@ -40,8 +41,9 @@ final class PlaceSteps {
 
     /** Returns for each level the transitions that touch it and nothing above it. */
     List<List<Relation>> byLevel(Configuration net) {
-        List<List<Relation>> steps =
-                Stream.<List<Relation>>generate(ArrayList::new).limit(levels.size()).toList();
+        List<List<Relation>> steps = Stream.<List<Relation>>generate(ArrayList::new)
+                .limit(levels.size())
+                .toList();
         for (int index = 0; index < net.transitions().size(); index++) {
             NavigableMap<Integer, Effect> effects = effects(net.transitions().get(index));
             int top = effects.firstKey();
@@ -57,15 +59,19 @@ final class PlaceSteps {
 
     private NavigableMap<Integer, Effect> effects(Transition transition) {
         NavigableMap<Integer, Effect> effects = new TreeMap<>();
-        BiConsumer<Integer, Effect> add =
-                (place, effect) -> effects.merge(levelOfPlace.getOrDefault(place, levels.size() - 1), effect, Effect::and);
-        transition.takes().forEach(take -> add.accept(take.place(), new Effect(take.weight(), Long.MAX_VALUE, -take.weight())));
+        BiConsumer<Integer, Effect> add = (place, effect) ->
+                effects.merge(levelOfPlace.getOrDefault(place, levels.size() - 1), effect, Effect::and);
+        transition
+                .takes()
+                .forEach(take -> add.accept(take.place(), new Effect(take.weight(), Long.MAX_VALUE, -take.weight())));
         transition.puts().forEach(put -> add.accept(put.place(), new Effect(0, Long.MAX_VALUE, put.weight())));
         for (Transition.Test test : transition.tests()) {
             if (test.place() != Transition.Test.NO_PLACE) {
                 add.accept(
                         test.place(),
-                        test.atLeast() ? new Effect(test.threshold(), Long.MAX_VALUE, 0) : new Effect(0, test.threshold(), 0));
+                        test.atLeast()
+                                ? new Effect(test.threshold(), Long.MAX_VALUE, 0)
+                                : new Effect(0, test.threshold(), 0));
             } else if (!test.holds(new int[0])) {
                 add.accept(test.place(), new Effect(0, 0, 0));
             }

@@ -38,14 +38,17 @@ final class Signals {
         conditions.forEach((condition, signal) -> {
             int level = wiring.levelOfPlace(condition.place());
             int localPlace = wiring.levels().get(level).places().indexOf(condition.place());
-            shown.computeIfAbsent(level, _ -> new ArrayList<>()).add(new Shown(localPlace, condition.threshold(), signal));
+            shown.computeIfAbsent(level, _ -> new ArrayList<>())
+                    .add(new Shown(localPlace, condition.threshold(), signal));
         });
     }
 
     /** Returns the signals that no level below this one sets or reads. */
     BitSet endingAt(int level) {
         BitSet ending = new BitSet();
-        IntStream.range(0, lastLevels.size()).filter(signal -> lastLevels.get(signal) == level).forEach(ending::set);
+        IntStream.range(0, lastLevels.size())
+                .filter(signal -> lastLevels.get(signal) == level)
+                .forEach(ending::set);
         return ending;
     }
 
@@ -70,7 +73,8 @@ final class Signals {
         for (int local = 0; local < own.size(); local++) {
             Integer signal = drivers.get(own.get(local));
             if (signal != null) {
-                constraint = constraints.and(constraint, constraints.signal(signal, action.fired().contains(local)));
+                constraint = constraints.and(
+                        constraint, constraints.signal(signal, action.fired().contains(local)));
             }
         }
         return constraint;

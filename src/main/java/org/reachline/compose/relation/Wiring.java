@@ -1,5 +1,7 @@
 package org.reachline.compose.relation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -8,8 +10,6 @@ import java.util.stream.IntStream;
 import org.reachline.compose.layout.ComponentLevel;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 
 /** Tells on which level each place and transition of a configuration lies, and how far a step can spread. */
 final class Wiring {

@@ -2,7 +2,9 @@ package org.reachline.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,13 +18,25 @@ public final class DurableFiles {
 
     private DurableFiles() {}
 
+    /** Produces a file's bytes. */
+    public interface Content {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
     /** Replaces a file, making its folders as needed. Only its owner can read it. */
     public static void write(Path file, byte[] bytes) throws IOException {
+        write(file, new ByteArrayInputStream(bytes)::transferTo);
+    }
+
+    /** Replaces a file with content that need not fit in memory. */
+    public static void write(Path file, Content content) throws IOException {
         Path folder = requireNonNull(file.toAbsolutePath().getParent());
         createFolders(folder);
         Path partial = Files.createTempFile(folder, null, PARTIAL_SUFFIX);
         try {
-            Files.write(partial, bytes);
+            try (OutputStream output = Files.newOutputStream(partial)) {
+                content.writeTo(output);
+            }
             sync(partial);
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {

@@ -1,0 +1,151 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.raft.Replica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A lead whose one thread joins all waiting writes into one, and completes their futures. Thread-safe. */
+final class BatchingLead implements Catalog.Lead {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchingLead.class);
+    private static final long WATCH_MILLIS = 50;
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final long MAX_WAITING_BYTES = 256 << 20;
+    private static final int WRITE_OVERHEAD_BYTES = 128;
+
+    private record Write(byte[] changes, CompletableFuture<Void> done) {
+        long weight() {
+            return WRITE_OVERHEAD_BYTES + (long) changes.length;
+        }
+    }
+
+    private final Replica replica;
+    private final long term;
+    private final BlockingQueue<Write> waiting = new LinkedBlockingQueue<>();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private long waitingBytes;
+    private @Nullable IOException end;
+
+    private BatchingLead(Replica replica, long term) {
+        this.replica = replica;
+        this.term = term;
+    }
+
+    static BatchingLead start(Replica replica, long term) {
+        BatchingLead lead = new BatchingLead(replica, term);
+        Thread.ofPlatform().daemon().name("catalog-lead").start(lead::run);
+        return lead;
+    }
+
+    /** Tells whether this is the lead of a run and a term, be it over or not. */
+    boolean belongsTo(Replica run, long leadingTerm) {
+        return replica.equals(run) && term == leadingTerm;
+    }
+
+    synchronized boolean isOpen() {
+        return end == null;
+    }
+
+    @Override
+    public long term() {
+        return term;
+    }
+
+    @Override
+    public CompletableFuture<Void> ended() {
+        return ended.copy();
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        return replica.table().get(key);
+    }
+
+    @Override
+    public SortedMap<String, byte[]> scan(String prefix) {
+        return replica.table().scan(prefix);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirm() {
+        return write(Map.of(), Set.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> write(Map<String, byte[]> puts, Set<String> deletes) {
+        Write write = new Write(Changes.encode(puts, deletes), new CompletableFuture<>());
+        synchronized (this) {
+            if (waitingBytes + write.weight() > MAX_WAITING_BYTES) {
+                close("too many writes are waiting");
+            }
+            if (end != null) {
+                return CompletableFuture.failedFuture(end);
+            }
+            waitingBytes += write.weight();
+            waiting.add(write);
+        }
+        return write.done();
+    }
+
+    private void run() {
+        LOG.info("Leading the catalog in term {}", term);
+        List<Write> batch = new ArrayList<>();
+        String reason = "this member no longer leads";
+        try {
+            while (isOpen() && replica.leadingTerm().equals(OptionalLong.of(term))) {
+                fill(batch);
+                if (!batch.isEmpty()) {
+                    replica.write(
+                            term,
+                            Bytes.concat(batch.stream().map(Write::changes).toArray(byte[][]::new)));
+                    batch.forEach(write -> write.done().complete(null));
+                    batch.clear();
+                }
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            reason = Throwables.getRootCause(e).toString();
+        } finally {
+            IOException cause = close(reason);
+            LOG.info("{}", cause.getMessage());
+            waiting.drainTo(batch);
+            ended.complete(null);
+            batch.forEach(write -> write.done().completeExceptionally(cause));
+            replica.resign(term);
+        }
+    }
+
+    private void fill(List<Write> batch) throws InterruptedException {
+        long bytes = 0;
+        Write write = waiting.poll(WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        while (write != null) {
+            batch.add(write);
+            bytes += write.weight();
+            write = bytes < BATCH_BYTES ? waiting.poll() : null;
+        }
+        synchronized (this) {
+            waitingBytes -= bytes;
+        }
+    }
+
+    private synchronized IOException close(String reason) {
+        if (end == null) {
+            end = new IOException("The catalog's lead of term " + term + " has ended: " + reason);
+        }
+        return end;
+    }
+}

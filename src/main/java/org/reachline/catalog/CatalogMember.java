@@ -1,0 +1,104 @@
+package org.reachline.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.raft.Replica;
+import org.reachline.catalog.raft.Tuning;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
+
+/**
+ * A node's part in the catalog. Every node runs one. It lies dormant, without Ratis, unless its folder holds a copy or
+ * a member calls on it. That is also how a wiped member and a newly appointed one get their copy.
+ */
+public final class CatalogMember implements Catalog, AutoCloseable {
+    private static final long FIRST_GENERATION = 1;
+
+    private final Keeper keeper;
+    private final Reception reception;
+    private @Nullable BatchingLead lead;
+
+    private CatalogMember(Keeper keeper) {
+        this.keeper = keeper;
+        reception = new Reception(keeper);
+    }
+
+    /**
+     * Puts an empty catalog into a first member's folder. Only for the creation of a cluster: on a member that has lost
+     * its disk, it could turn the loss of all copies into a silently empty catalog.
+     */
+    public static void form(Path folder, List<Peer> members) throws IOException {
+        CatalogFolder files = new CatalogFolder(folder);
+        checkState(files.current().isEmpty(), "%s already holds a catalog", folder);
+        files.seed(new Group(FIRST_GENERATION, members), new Table());
+    }
+
+    /** Serves {@link Topic#CATALOG}, and returns at once. */
+    public static CatalogMember start(Transport transport, Path folder) throws IOException {
+        return start(transport, folder, Tuning.DEFAULT, Survey::floor);
+    }
+
+    static CatalogMember start(
+            Transport transport, Path folder, Tuning tuning, Function<Survey, Optional<Floor>> admission)
+            throws IOException {
+        Keeper keeper =
+                new Keeper(transport, new CatalogFolder(folder.toAbsolutePath().normalize()), tuning, admission);
+        CatalogMember member = new CatalogMember(keeper);
+        keeper.start();
+        transport.serve(Topic.CATALOG, member.reception::answer);
+        return member;
+    }
+
+    /** Tells whether this node holds a copy of the catalog. */
+    public boolean isMember() {
+        return keeper.hasCopy();
+    }
+
+    /** Tells whether this node is a member that counts again since it started, and lacks nothing that it held before. */
+    public boolean caughtUp() {
+        return keeper.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
+    }
+
+    @Override
+    public synchronized Optional<Lead> lead() {
+        Replica replica = keeper.replica().orElse(null);
+        OptionalLong term = replica == null ? OptionalLong.empty() : replica.leadingTerm();
+        if (replica == null || term.isEmpty()) {
+            return Optional.empty();
+        }
+        if (lead == null || !lead.belongsTo(replica, term.getAsLong())) {
+            lead = BatchingLead.start(replica, term.getAsLong());
+        }
+        return lead.isOpen() ? Optional.of(lead) : Optional.empty();
+    }
+
+    @Override
+    public Optional<Peer> leader() {
+        return keeper.replica().flatMap(replica -> replica.leader());
+    }
+
+    /** Returns nothing while this node holds no copy, or has not yet read it. */
+    @Override
+    public List<Peer> members() {
+        return keeper.replica().map(replica -> replica.group().members()).orElse(List.of());
+    }
+
+    @Override
+    public void close() {
+        reception.close();
+        keeper.close();
+    }
+}

@@ -1,0 +1,222 @@
+package org.reachline.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.raft.Replica;
+import org.reachline.catalog.raft.Tuning;
+import org.reachline.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link Replica} running for as long as this node has a copy of the catalog. Thread-safe. Only its one thread
+ * touches the folder, and a node without a copy starts neither that thread nor Ratis.
+ */
+final class Keeper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+    private static final Duration STEP = Duration.ofMillis(100);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
+    private record Run(Replica replica, Surveyor surveyor) {}
+
+    private final Transport transport;
+    private final CatalogFolder folder;
+    private final Tuning tuning;
+    private final Function<Survey, Optional<Floor>> admission;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("catalog-keeper").factory());
+    private final AtomicBoolean stepping = new AtomicBoolean();
+    private volatile @Nullable Group invitation;
+    private volatile @Nullable Run run;
+    private volatile boolean hasCopy;
+    private boolean foundDamage;
+    private String lastTrouble = "";
+
+    Keeper(Transport transport, CatalogFolder folder, Tuning tuning, Function<Survey, Optional<Floor>> admission) {
+        this.transport = transport;
+        this.folder = folder;
+        this.tuning = tuning;
+        this.admission = admission;
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    void start() throws IOException {
+        hasCopy = folder.current().isPresent();
+        if (hasCopy) {
+            wake();
+        }
+    }
+
+    boolean hasCopy() {
+        return hasCopy;
+    }
+
+    Optional<Replica> replica() {
+        return Optional.ofNullable(run).map(Run::replica);
+    }
+
+    /** Takes up a place in a group that names this node, unless it has a copy of that generation or a later one. */
+    void invite(Group group) {
+        if (group.contains(transport.self())
+                && replica()
+                        .filter(replica -> replica.group().generation() >= group.generation())
+                        .isEmpty()) {
+            invitation = group;
+            wake();
+        }
+    }
+
+    /** Starts a new generation from all that this node holds, and tells when that last changed. */
+    CompletableFuture<Long> restart(Group successors) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        Optional<Replica> replica = replica();
+                        checkState(
+                                replica.isPresent() || !hasCopy, "this member cannot read its copy: %s", lastTrouble);
+                        checkState(
+                                replica.stream().allMatch(old -> old.group().generation() < successors.generation()),
+                                "the catalog has been recovered since");
+                        Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : new Table();
+                        stop();
+                        folder.seed(successors, table);
+                        hasCopy = true;
+                        wake();
+                        LOG.warn(
+                                "Recovered the catalog from this node's copy, with the members {}", successors.names());
+                        return table.changedAtMillis();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                thread);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(thread, CLOSE_TIMEOUT)) {
+            LOG.warn("The catalog is closing in the middle of a step");
+        }
+        stop();
+    }
+
+    private void wake() {
+        if (stepping.compareAndSet(false, true)) {
+            schedule(Duration.ZERO);
+        }
+    }
+
+    private void schedule(Duration delay) {
+        try {
+            var _ = thread.schedule(this::stepAndRepeat, delay.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("The catalog is closed", e);
+        }
+    }
+
+    private void stepAndRepeat() {
+        Duration pause = STEP;
+        try {
+            step();
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            pause = PAUSE_AFTER_FAILURE;
+            if (!lastTrouble.equals(e.toString())) {
+                lastTrouble = e.toString();
+                LOG.warn("This catalog member is in trouble, and keeps trying: {}", lastTrouble);
+            }
+        }
+        if (hasCopy) {
+            schedule(pause);
+        } else {
+            stepping.set(false);
+        }
+    }
+
+    private void step() throws IOException {
+        acceptInvitation();
+        Run current = run;
+        if (current == null) {
+            startRun();
+            return;
+        }
+        Optional<String> failure = current.replica().failure();
+        if (failure.isPresent()) {
+            stop();
+            throw new IOException("it starts again from its disk, since " + failure.get());
+        }
+        Optional<Survey> survey = current.surveyor().survey();
+        if (survey.filter(Survey::showsRemoval).isPresent()
+                || survey.flatMap(Survey::successors).isPresent()) {
+            setAside("the members are now " + survey.orElseThrow().group().names());
+        } else {
+            current.replica().takeSnapshotIfDue();
+        }
+    }
+
+    private void acceptInvitation() throws IOException {
+        Group group = invitation;
+        invitation = null;
+        if (group != null && folder.generation() < group.generation()) {
+            stop();
+            folder.join(group);
+            hasCopy = true;
+            LOG.info("Joining the catalog's members {}", group.names());
+        }
+    }
+
+    private void startRun() throws IOException {
+        Optional<Copy> copy = folder.current();
+        hasCopy = copy.isPresent();
+        boolean foundDamageBefore = foundDamage;
+        foundDamage = false;
+        try {
+            if (copy.isPresent()) {
+                Replica replica = new Replica(transport, copy.get(), tuning);
+                run = new Run(replica, new Surveyor(transport, replica, admission));
+            }
+        } catch (DamageException e) {
+            // A copy is given up only on a second look, in case the trouble was a passing one.
+            if (foundDamageBefore) {
+                setAside(String.valueOf(e.getMessage()));
+            } else {
+                foundDamage = true;
+            }
+        }
+    }
+
+    private void setAside(String reason) throws IOException {
+        stop();
+        folder.setAside();
+        hasCopy = false;
+        LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
+    }
+
+    private void stop() {
+        Run current = run;
+        run = null;
+        if (current != null) {
+            current.replica().close();
+        }
+    }
+}

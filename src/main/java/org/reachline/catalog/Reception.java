@@ -1,0 +1,73 @@
+package org.reachline.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.raft.Replica;
+import org.reachline.store.Cbor;
+
+/** Answers the calls to a node's part of the catalog, one at a time and off the I/O thread. */
+final class Reception implements AutoCloseable {
+    private static final int MAX_WAITING_CALLS = 64;
+
+    private final Keeper keeper;
+    private final ExecutorService thread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_WAITING_CALLS),
+            Thread.ofPlatform().daemon().name("catalog-calls").factory());
+
+    Reception(Keeper keeper) {
+        this.keeper = keeper;
+    }
+
+    CompletableFuture<byte[]> answer(byte[] request) {
+        return CompletableFuture.completedFuture(request).thenComposeAsync(this::decodeAndAnswer, thread);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+    }
+
+    private CompletableFuture<byte[]> decodeAndAnswer(byte[] bytes) {
+        try {
+            Request<?> request = Cbor.read(bytes, Request.class);
+            CompletableFuture<?> reply = switch (request) {
+                case Request.Look _ ->
+                    CompletableFuture.completedFuture(
+                            new Request.Look.Reply(keeper.hasCopy() ? replica().standing() : null));
+                case Request.Ask ask ->
+                    CompletableFuture.completedFuture(replicaFor(ask.group()).answer(ask));
+                case Request.Raft call ->
+                    CompletableFuture.completedFuture(replicaFor(call.group()).answer(call));
+                case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
+                case Request.Restart(Group successors) -> keeper.restart(successors);
+            };
+            return reply.thenApply(Cbor::write);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Replica replicaFor(Group callers) throws IOException {
+        keeper.invite(callers);
+        Replica replica = replica();
+        checkState(
+                replica.group().generation() >= callers.generation(), "this member is moving to the recovered catalog");
+        return replica;
+    }
+
+    private Replica replica() throws IOException {
+        return keeper.replica().orElseThrow(() -> new IOException("this node's part of the catalog is not running"));
+    }
+}

@@ -1,0 +1,16 @@
+package org.reachline.catalog;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.transport.Peer;
+
+/**
+ * What a recovery kept, and so what it may have lost: whatever was acknowledged after {@code lastChange} and reached only
+ * members in {@code unheard}.
+ *
+ * @param source the node whose copy was kept; empty if none had one, and the catalog starts empty
+ * @param lastChange when that copy last changed; empty if it never did
+ * @param unheard the former members that did not answer, or had lost their copy
+ */
+public record Recovery(Optional<Peer> source, Optional<Instant> lastChange, List<Peer> unheard, List<Peer> members) {}

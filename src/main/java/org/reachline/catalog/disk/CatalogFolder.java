@@ -1,0 +1,101 @@
+package org.reachline.catalog.disk;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.store.DurableFiles;
+
+/**
+ * A node's folder for the catalog: a {@link Copy} under the number of its generation, and the last copy that was set
+ * aside. A crash at any point leaves the old copy or the new one. For one thread at a time.
+ */
+public record CatalogFolder(Path folder) {
+    /** Returns the copy of the latest generation, if this node has one. */
+    public Optional<Copy> current() throws IOException {
+        return copies().stream().findFirst();
+    }
+
+    /** Returns the generation of the current copy, or 0 without one. */
+    public long generation() throws IOException {
+        return current()
+                .map(copy -> Long.parseLong(copy.folder().getFileName().toString()))
+                .orElse(0L);
+    }
+
+    /** Starts a copy that has yet to be filled by a leader, in place of any earlier generation. */
+    public void join(Group group) throws IOException {
+        publish(emptyCopy(group), group);
+    }
+
+    /** Starts a generation with a table's contents, in place of any earlier generation. */
+    public void seed(Group group, Table contents) throws IOException {
+        Table start = contents.copy();
+        start.moveTo(new Position(group.generation(), 1));
+        Copy copy = emptyCopy(group);
+        copy.snapshots().write(start);
+        publish(copy, group);
+    }
+
+    /** Leaves this node without a copy. */
+    public void setAside() throws IOException {
+        setAside(copies());
+    }
+
+    public Path asideFolder() {
+        return folder.resolve("set-aside");
+    }
+
+    private Copy emptyCopy(Group group) throws IOException {
+        Copy copy = new Copy(folder.resolve(Long.toString(group.generation())));
+        checkState(!copy.exists(), "%s already holds a catalog", copy.folder());
+        delete(copy.folder());
+        return copy;
+    }
+
+    private void publish(Copy copy, Group group) throws IOException {
+        List<Copy> earlier = copies();
+        copy.writeGroup(group);
+        setAside(earlier);
+    }
+
+    /** Goes from the earliest, so that a crash brings no earlier generation back. */
+    private void setAside(List<Copy> copies) throws IOException {
+        for (Copy copy : copies.reversed()) {
+            delete(asideFolder());
+            Files.move(copy.folder(), asideFolder(), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(folder);
+        }
+    }
+
+    /** Lists the copies from the latest generation. */
+    private List<Copy> copies() throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        return MoreFiles.listFiles(folder).stream()
+                .map(path -> Longs.tryParse(path.getFileName().toString()))
+                .filter(Objects::nonNull)
+                .sorted(Comparator.reverseOrder())
+                .map(generation -> new Copy(folder.resolve(generation.toString())))
+                .filter(Copy::exists)
+                .toList();
+    }
+
+    private static void delete(Path tree) throws IOException {
+        if (Files.exists(tree)) {
+            MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+}

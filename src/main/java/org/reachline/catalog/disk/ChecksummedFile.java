@@ -1,0 +1,76 @@
+package org.reachline.catalog.disk;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+import org.reachline.store.DurableFiles;
+
+/** A durable file of a format version, a body and the CRC-32C of both. */
+final class ChecksummedFile {
+    private static final int VERSION = 1;
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    interface Writer {
+        void write(DataOutputStream body) throws IOException;
+    }
+
+    interface Reader<T> {
+        T read(DataInputStream body) throws IOException;
+    }
+
+    private ChecksummedFile() {}
+
+    static void write(Path file, Writer writer) throws IOException {
+        DurableFiles.write(file, output -> {
+            CRC32C checksum = new CRC32C();
+            var body = new DataOutputStream(
+                    new BufferedOutputStream(new CheckedOutputStream(output, checksum), BUFFER_BYTES));
+            body.writeInt(VERSION);
+            writer.write(body);
+            body.flush();
+            output.write(Ints.toByteArray((int) checksum.getValue()));
+        });
+    }
+
+    /** Reads the body, once the whole file has proved intact. */
+    static <T> T read(Path file, Reader<T> reader) throws IOException {
+        verify(file);
+        try (InputStream input = Files.newInputStream(file)) {
+            var body = new DataInputStream(new BufferedInputStream(beforeChecksum(file, input), BUFFER_BYTES));
+            int version = body.readInt();
+            if (version != VERSION) {
+                throw new IOException(
+                        "%s has format version %d, and this release reads only %d".formatted(file, version, VERSION));
+            }
+            return reader.read(body);
+        }
+    }
+
+    static void verify(Path file) throws IOException {
+        if (Files.size(file) < 2 * Integer.BYTES) {
+            throw new DamageException(file + " is cut short");
+        }
+        try (var input = new DataInputStream(Files.newInputStream(file))) {
+            CRC32C checksum = new CRC32C();
+            new CheckedInputStream(beforeChecksum(file, input), checksum).transferTo(OutputStream.nullOutputStream());
+            if (input.readInt() != (int) checksum.getValue()) {
+                throw new DamageException(file + " does not match its checksum");
+            }
+        }
+    }
+
+    private static InputStream beforeChecksum(Path file, InputStream input) throws IOException {
+        return ByteStreams.limit(input, Files.size(file) - Integer.BYTES);
+    }
+}

@@ -1,0 +1,87 @@
+package org.reachline.catalog.guard;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Standing;
+
+/** A member's own standing, and those that others gave it since it started. */
+public record Survey(Standing own, List<Standing> others) {
+    /** Returns the group of a later generation, if anyone knows one. */
+    public Optional<Group> successors() {
+        return Optional.of(best().group())
+                .filter(group -> group.generation() > own.group().generation());
+    }
+
+    /** Returns the members as the most complete log has them. */
+    public Group group() {
+        return best().group();
+    }
+
+    /** Returns the other members that gave no standing. */
+    public List<String> silent() {
+        return group().names().stream()
+                .filter(name ->
+                        all().noneMatch(standing -> standing.member().name().equals(name)))
+                .toList();
+    }
+
+    /** Tells whether a confirmed leader leads a group that has no place for this member. */
+    public boolean showsRemoval() {
+        return confirmedLeader()
+                .filter(leader -> !leader.invited().contains(own.member()))
+                .isPresent();
+    }
+
+    /** Returns the floor, if these standings are enough to know one. */
+    public Optional<Floor> floor() {
+        if (successors().isPresent() || showsRemoval()) {
+            return Optional.empty();
+        }
+        return confirmedLeader()
+                .map(leader -> new Floor(Math.max(leader.term(), own.term()), leader.last()))
+                .or(this::floorOfAll);
+    }
+
+    /**
+     * Returns a leader beyond whose term a majority of the whole group, not counting this member, has not moved. No later
+     * leader was elected, then, and this one holds all that this member ever acknowledged.
+     */
+    private Optional<Standing> confirmedLeader() {
+        return others.stream()
+                .filter(leader -> leader.leads() && leader.admitted() && isConfirmed(leader))
+                .findFirst();
+    }
+
+    private boolean isConfirmed(Standing leader) {
+        long confirmations = others.stream()
+                .filter(other -> other.admitted()
+                        && other.term() <= leader.term()
+                        && leader.group().contains(other.member()))
+                .count();
+        return confirmations > leader.group().members().size() / 2;
+    }
+
+    /**
+     * Once all have answered, whatever survives anywhere is in the most complete log. If that is empty, everything is
+     * lost, and only the operator may start anew.
+     */
+    private Optional<Floor> floorOfAll() {
+        if (!silent().isEmpty()
+                || !group().contains(own.member())
+                || best().last().equals(Position.NONE)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Floor(all().mapToLong(Standing::term).max().orElseThrow(), best().last()));
+    }
+
+    private Standing best() {
+        return all().max(Standing.BY_COMPLETENESS).orElseThrow();
+    }
+
+    private Stream<Standing> all() {
+        return Stream.concat(Stream.of(own), others.stream());
+    }
+}

@@ -1,0 +1,88 @@
+package org.reachline.catalog.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.reachline.store.Cbor;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
+
+/** A call to a node's part of the catalog, with the type of its reply. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Request<R> {
+    Class<R> replyType();
+
+    default CompletableFuture<R> send(Transport transport, Peer to, Duration timeout) {
+        return transport
+                .call(to, Topic.CATALOG, Cbor.write(this), timeout)
+                .thenApply(reply -> Cbor.read(reply, replyType()));
+    }
+
+    /** Sends this to all nodes at once and waits, and returns the replies of those that gave one. */
+    default Map<Peer, R> sendToAll(Transport transport, Collection<Peer> nodes, Duration timeout) {
+        Map<Peer, R> replies = new ConcurrentHashMap<>();
+        CompletableFuture.allOf(nodes.stream()
+                        .map(node -> send(transport, node, timeout)
+                                .thenAccept(reply -> replies.put(node, reply))
+                                .exceptionally(_ -> null))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        return replies;
+    }
+
+    /** The operator's question for a node's standing. It changes nothing. */
+    record Look() implements Request<Look.Reply> {
+        /** A node that holds no copy of the catalog has no standing. */
+        public record Reply(@Nullable Standing standing) {}
+
+        @Override
+        public Class<Look.Reply> replyType() {
+            return Look.Reply.class;
+        }
+    }
+
+    /** A member's question for another's standing. The {@code run} is drawn anew each time the asker starts. */
+    record Ask(Group group, String asker, long run) implements Request<Standing> {
+        @Override
+        public Class<Standing> replyType() {
+            return Standing.class;
+        }
+    }
+
+    /** One of Ratis's own calls. A vote is asked for with the ticket that came with an earlier reply. */
+    record Raft(Group group, Kind kind, long ticket, byte[] message) implements Request<Raft.Reply> {
+        public enum Kind {
+            VOTE,
+            APPEND,
+            SNAPSHOT
+        }
+
+        public record Reply(long ticket, byte[] message) {}
+
+        @Override
+        public Class<Raft.Reply> replyType() {
+            return Raft.Reply.class;
+        }
+    }
+
+    /** Asks the leader to add or remove one member. */
+    record Regroup(Group wanted) implements Request<Group> {
+        @Override
+        public Class<Group> replyType() {
+            return Group.class;
+        }
+    }
+
+    /** Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0. */
+    record Restart(Group successors) implements Request<Long> {
+        @Override
+        public Class<Long> replyType() {
+            return Long.class;
+        }
+    }
+}

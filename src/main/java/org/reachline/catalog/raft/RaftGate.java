@@ -1,0 +1,97 @@
+package org.reachline.catalog.raft;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.guard.Guard;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Request;
+
+/** Lets other members' calls reach this member's Ratis, as far as the guard allows. For one thread at a time. */
+final class RaftGate {
+    private final Guard guard;
+    private final RaftServer.Division division;
+    private final TableMachine machine;
+    private final Consumer<String> onFailure;
+
+    RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Consumer<String> onFailure) {
+        this.guard = guard;
+        this.division = division;
+        this.machine = machine;
+        this.onFailure = onFailure;
+    }
+
+    Request.Raft.Reply answer(Request.Raft call) throws IOException {
+        Floor floor = Votes.floor(guard);
+        MessageLite reply = switch (call.kind()) {
+            case VOTE -> vote(floor, call.ticket(), RequestVoteRequestProto.parseFrom(call.message()));
+            case APPEND -> append(floor, AppendEntriesRequestProto.parseFrom(call.message()));
+            case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
+        };
+        return new Request.Raft.Reply(guard.ticket(), reply.toByteArray());
+    }
+
+    private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {
+        if (!Votes.allowed(floor, request) || !(request.getPreVote() || ticket == guard.ticket())) {
+            return Votes.refusal(floor, request);
+        }
+        return division.getRaftServer().requestVote(request);
+    }
+
+    private AppendEntriesReplyProto append(Floor floor, AppendEntriesRequestProto request) throws IOException {
+        if (!floor.allowsLeader(request.getLeaderTerm())) {
+            return AppendEntriesReplyProto.newBuilder()
+                    .setServerReply(Votes.refusal(request.getServerRequest()))
+                    .setTerm(floor.term())
+                    .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                    .build();
+        }
+        try {
+            return division.getRaftServer().appendEntries(request);
+        } catch (IOException | RuntimeException e) {
+            // Ratis keeps an entry in memory that it could not write, and would acknowledge it when it is sent again.
+            onFailure.accept("it cannot write its log: " + Throwables.getRootCause(e));
+            throw e;
+        }
+    }
+
+    private InstallSnapshotReplyProto install(Floor floor, InstallSnapshotRequestProto request) throws IOException {
+        if (!floor.allowsLeader(request.getLeaderTerm())) {
+            return InstallSnapshotReplyProto.newBuilder()
+                    .setServerReply(Votes.refusal(request.getServerRequest()))
+                    .setTerm(floor.term())
+                    .setResult(InstallSnapshotResult.NOT_LEADER)
+                    .build();
+        }
+        InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
+        Position position = RaftTypes.position(chunk.getTermIndex());
+        if (chunk.getRequestIndex() == 0) {
+            machine.clearArrivals();
+            dropConflictingEntries(position);
+        }
+        InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
+        if (chunk.getDone() && reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            machine.syncSnapshot(position);
+        }
+        return reply;
+    }
+
+    /** Ratis keeps a log that reaches beyond an arriving snapshot, even one that contradicts it. */
+    private void dropConflictingEntries(Position committed) {
+        TermIndex held = division.getRaftLog().getTermIndex(committed.index());
+        if (held != null && held.getTerm() != committed.term()) {
+            division.getRaftLog().truncate(committed.index()).join();
+        }
+    }
+}

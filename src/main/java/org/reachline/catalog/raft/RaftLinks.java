@@ -1,0 +1,157 @@
+package org.reachline.catalog.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.IOUtils;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.guard.Guard;
+import org.reachline.catalog.guard.Tickets;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
+
+/** Carries the calls that this member's Ratis makes. Thread-safe; each call blocks one of Ratis's threads. */
+final class RaftLinks implements RaftServerRpc {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final Transport transport;
+    private final Guard guard;
+    private final Replica replica;
+    private final TableMachine machine;
+    private final Tickets tickets = new Tickets();
+    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+
+    RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine) {
+        this.transport = transport;
+        this.guard = guard;
+        this.replica = replica;
+        this.machine = machine;
+    }
+
+    void noteFollower(LeaderState leader, FollowerInfo follower) {
+        followers.put(follower.getId(), follower);
+        // Ratis starts over with a member only if it could not read its own log for it, and then no longer counts it.
+        if (leader.isFollowerBootstrapping(follower)
+                && replica.group().member(follower.getId().toString()).isPresent()) {
+            replica.fail("its log cannot be sent to " + follower.getId());
+        }
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        Floor floor = Votes.floor(guard);
+        if (!Votes.allowed(floor, request)) {
+            return Votes.refusal(floor, request);
+        }
+        String voter = request.getServerRequest().getReplyId().toStringUtf8();
+        long ticket = request.getPreVote() ? 0 : tickets.forElection(request.getCandidateTerm(), voter);
+        // Ratis ignores the votes of members with an empty log. The voter's floor has already made up for that log.
+        return RequestVoteReplyProto.parseFrom(
+                        call(request.getServerRequest(), Request.Raft.Kind.VOTE, ticket, request))
+                .toBuilder()
+                .clearLastEntry()
+                .build();
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        FollowerInfo follower =
+                followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        var reply = AppendEntriesReplyProto.parseFrom(
+                call(request.getServerRequest(), Request.Raft.Kind.APPEND, 0, request));
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && follower != null
+                && reply.getNextIndex() <= follower.getMatchIndex()) {
+            // The follower has lost entries. Ratis never goes back below its match index, and only this call lowers it.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        }
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        if (request.getSnapshotChunk().getRequestIndex() == 1
+                || (request.getSnapshotChunk().getRequestIndex() == 0
+                        && request.getSnapshotChunk().getDone())) {
+            machine.verifySnapshot();
+        }
+        try {
+            return InstallSnapshotReplyProto.parseFrom(
+                    call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, 0, request));
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            // Ratis tries again at once.
+            LockSupport.parkNanos(TIMEOUT.dividedBy(10).toNanos());
+            throw e;
+        }
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("the catalog never hands its lead to a chosen member");
+    }
+
+    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, long ticket, MessageLite message)
+            throws IOException {
+        String name = header.getReplyId().toStringUtf8();
+        Group group = replica.invited();
+        Peer peer = group.member(name).orElseThrow(() -> new IOException(name + " is no member"));
+        CompletableFuture<byte[]> reply = new Request.Raft(group, kind, ticket, message.toByteArray())
+                .send(transport, peer, TIMEOUT)
+                .thenApply(answer -> {
+                    tickets.note(name, answer.ticket());
+                    return answer.message();
+                });
+        return IOUtils.getFromFuture(reply, () -> "a call to " + name);
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new TransportRpcType();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved(
+                transport.self().host(), transport.self().port());
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception error, boolean reconnect) {}
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+}

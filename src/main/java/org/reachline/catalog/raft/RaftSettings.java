@@ -1,0 +1,74 @@
+package org.reachline.catalog.raft;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.protocol.Group;
+
+/** Where Ratis's defaults do not suit the catalog. Its default of a sync before each acknowledgement stays. */
+final class RaftSettings {
+    /** Is more than Ratis allocates on disk at once. */
+    static final int DISK_HEADROOM_BYTES = 4 << 20;
+
+    private static final SizeInBytes MEBIBYTE = SizeInBytes.valueOf(1 << 20);
+    private static final int MESSAGE_BYTES = 2 * LogPart.MAX_BYTES;
+    private static final int ENTRIES_KEPT_FOR_LAGGARDS = 16;
+    private static final int SEGMENTS_PER_SNAPSHOT = 4;
+
+    private RaftSettings() {}
+
+    static RaftProperties of(Copy copy, Group group, Tuning tuning) {
+        RaftProperties settings = new RaftProperties();
+        settings.set(RaftConfigKeys.Rpc.TYPE_KEY, TransportRpcType.class.getName());
+        RaftServerConfigKeys.setStorageDir(settings, List.of(copy.log().toFile()));
+        setTimes(settings, tuning.electionTimeout().toMillis(), group.members().size() == 1);
+        setLog(settings, tuning.snapshotAfterBytes());
+        return settings;
+    }
+
+    private static void setTimes(RaftProperties settings, long electionMillis, boolean alone) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(electionMillis));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(electionMillis * 7 / 4));
+        if (alone) {
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(10));
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(20));
+        }
+        RaftServerConfigKeys.Rpc.setSleepTime(settings, millis(electionMillis / 10));
+        // A follower that overslept by more than this skips its election, which a busy core must not cause forever.
+        RaftServerConfigKeys.setSleepDeviationThreshold(settings, millis(electionMillis));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(settings, millis(3 * electionMillis));
+        // By default a process that was paused for a minute closes its server.
+        RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(365, TimeUnit.DAYS));
+        RaftServerConfigKeys.setStagingTimeout(settings, TimeDuration.valueOf(20, TimeUnit.SECONDS));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(settings, TimeDuration.valueOf(5, TimeUnit.SECONDS));
+    }
+
+    private static void setLog(RaftProperties settings, long snapshotAfterBytes) {
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(settings, SizeInBytes.valueOf(MESSAGE_BYTES));
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(settings, MEBIBYTE);
+        RaftServerConfigKeys.Log.setWriteBufferSize(settings, SizeInBytes.valueOf(2L * MESSAGE_BYTES));
+        RaftServerConfigKeys.Log.setPreallocatedSize(settings, MEBIBYTE);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(
+                settings, SizeInBytes.valueOf(snapshotAfterBytes / SEGMENTS_PER_SNAPSHOT));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(settings, 2);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(settings, true);
+        RaftServerConfigKeys.Log.setPurgeGap(settings, 1);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(settings, ENTRIES_KEPT_FOR_LAGGARDS);
+        // Logging the commit index would cost a second sync for each write.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(settings, false);
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(settings, false);
+        // A power cut can tear the last entry on every member. What comes before it is an older disk, as the guard
+        // expects.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                settings, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,235 @@
+package org.reachline.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.raft.Tuning;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Peer;
+
+/** Catalog members in one process, whose network and disks a test can tamper with. Thread-safe. */
+final class TestGroup implements AutoCloseable {
+    static final Tuning QUICK = new Tuning(Duration.ofMillis(250), 64 << 10);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    final MemoryNetwork network = new MemoryNetwork();
+    final List<String> names;
+
+    private final Path root;
+    private final Function<Survey, Optional<Floor>> admission;
+    private final Map<String, CatalogMember> running = new ConcurrentHashMap<>();
+
+    /** Forms a group of members named a, b, c and so on, and starts them. */
+    TestGroup(Path root, int size) throws IOException {
+        this(root, size, Survey::floor);
+    }
+
+    TestGroup(Path root, int size, Function<Survey, Optional<Floor>> admission) throws IOException {
+        this.root = root;
+        this.admission = admission;
+        names = IntStream.range(0, size)
+                .mapToObj(i -> Character.toString('a' + i))
+                .toList();
+        for (String name : names) {
+            CatalogMember.form(folder(name), peers());
+        }
+        start(names);
+    }
+
+    static <T> T await(Supplier<Optional<T>> condition) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            Optional<T> value = condition.get();
+            if (value.isPresent()) {
+                return value.get();
+            }
+            assertThat(System.nanoTime() - deadline).as("waited in vain").isNegative();
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    static void awaitTrue(BooleanSupplier condition) {
+        await(() -> Optional.of(condition.getAsBoolean()).filter(holds -> holds));
+    }
+
+    List<Peer> peers() {
+        return names.stream().map(MemoryNetwork::peer).toList();
+    }
+
+    List<String> except(String... left) {
+        return names.stream().filter(name -> !List.of(left).contains(name)).toList();
+    }
+
+    Path folder(String name) {
+        return root.resolve(name);
+    }
+
+    CatalogMember member(String name) {
+        return running.get(name);
+    }
+
+    Set<String> runningNames() {
+        return new TreeSet<>(running.keySet());
+    }
+
+    CatalogAdmin admin() {
+        return new CatalogAdmin(network.join("operator"));
+    }
+
+    void start(String name) throws IOException {
+        running.put(name, CatalogMember.start(network.join(name), folder(name), QUICK, admission));
+    }
+
+    void start(List<String> members) throws IOException {
+        for (String name : members) {
+            start(name);
+        }
+    }
+
+    void stop(String name) {
+        stop(List.of(name));
+    }
+
+    /** Takes members off the network at once, and then closes them. */
+    void stop(Collection<String> members) {
+        members.forEach(network::leave);
+        List<CatalogMember> leaving =
+                members.stream().map(running::remove).filter(Objects::nonNull).toList();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            leaving.forEach(member -> threads.execute(member::close));
+        }
+    }
+
+    void wipe(String name) throws IOException {
+        if (Files.exists(folder(name))) {
+            MoreFiles.deleteRecursively(folder(name), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Copies the disk of a stopped member. */
+    void backUp(String name) throws IOException {
+        wipe(name + "-backup");
+        copy(folder(name), folder(name + "-backup"));
+    }
+
+    void restore(String name) throws IOException {
+        wipe(name);
+        copy(folder(name + "-backup"), folder(name));
+    }
+
+    List<Path> files(String name) throws IOException {
+        try (Stream<Path> tree = Files.walk(folder(name))) {
+            return tree.filter(file ->
+                            Files.isRegularFile(file) && !file.toString().contains("set-aside"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Returns the leads that members believe to hold, by member. */
+    Map<String, Catalog.Lead> leads() {
+        Map<String, Catalog.Lead> leads = new TreeMap<>();
+        running.forEach((name, member) -> member.lead().ifPresent(lead -> leads.put(name, lead)));
+        return leads;
+    }
+
+    /** Waits for a member whose lead is confirmed. */
+    String leader() {
+        return await(() -> leads().entrySet().stream()
+                .filter(lead -> succeeds(lead.getValue().confirm()))
+                .map(Map.Entry::getKey)
+                .findFirst());
+    }
+
+    /** Writes a value, through as many leads as it takes. */
+    void put(String key, String value) {
+        awaitTrue(() -> leads().values().stream()
+                .anyMatch(lead -> succeeds(lead.write(Map.of(key, value.getBytes(UTF_8)), Set.of()))));
+    }
+
+    /** Reads the current value, or "absent". */
+    String get(String key) {
+        return await(() -> leads().values().stream()
+                .filter(lead -> succeeds(lead.confirm()))
+                .map(lead ->
+                        lead.get(key).map(value -> new String(value, UTF_8)).orElse("absent"))
+                .findFirst());
+    }
+
+    /** Waits until a member is admitted and holds all that has been acknowledged. */
+    void awaitCaughtUp(String name) {
+        Position goal = await(() -> standing(leader())).last();
+        await(() -> standing(name)
+                .filter(standing -> standing.admitted()
+                        && standing.last().index() >= goal.index()
+                        && standing.last().term() >= goal.term()));
+    }
+
+    void awaitAllCaughtUp() {
+        runningNames().forEach(this::awaitCaughtUp);
+    }
+
+    Optional<Standing> standing(String name) {
+        return new Request.Look()
+                .send(network.join("observer"), MemoryNetwork.peer(name), PATIENCE)
+                .handle((reply, _) -> Optional.ofNullable(reply).map(Request.Look.Reply::standing))
+                .join();
+    }
+
+    /** Watches for several election timeouts that nobody is elected. */
+    void assertStalls() {
+        runningNames().forEach(name -> await(() -> standing(name)));
+        for (int i = 0; i < 100; i++) {
+            assertThat(leads()).isEmpty();
+            LockSupport.parkNanos(QUICK.electionTimeout().toNanos() / 16);
+        }
+    }
+
+    static boolean succeeds(CompletableFuture<?> future) {
+        return future.handle((_, failure) -> failure == null).join();
+    }
+
+    @Override
+    public void close() {
+        stop(runningNames());
+        network.close();
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> tree = Files.walk(from)) {
+            for (Path path : tree.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+}

@@ -66,9 +66,6 @@ final class Balancer {
 
     /** Whether these counts suggest that another layout would be faster. */
     boolean wantsSurvey(Counts counts, long nowNanos) {
-        if (counts.frontier() + counts.sent() - counts.received() > wideStates / 8) {
-            narrowSinceNanos = nowNanos;
-        }
         if (layout.owners() == 1) {
             return group.workers() > 1
                     && (counts.visited() > soloStates
@@ -80,6 +77,9 @@ final class Balancer {
     }
 
     private boolean staysNarrow(Counts counts, long nowNanos) {
+        if (counts.frontier() + counts.sent() - counts.received() > wideStates / 8) {
+            narrowSinceNanos = nowNanos;
+        }
         return counts.visited() < soloStates / 2
                 && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
     }

@@ -10,6 +10,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.NoVerdictException;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.report.Printable;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -18,33 +23,38 @@ final class Failures {
     private Failures() {}
 
     static int reportUsage(ParameterException failure, PrintWriter err) {
-        err.println("reachline: " + failure.getMessage());
+        say(err, String.valueOf(failure.getMessage()));
         UnmatchedArgumentException.printSuggestions(failure, err);
         err.println("Try '" + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
         return ExitCode.BAD_INPUT;
     }
 
-    static int report(Throwable failure, PrintWriter err) {
-        return switch (failure) {
-            case CompletionException wrapper when wrapper.getCause() != null -> report(wrapper.getCause(), err);
-            case ExecutionException wrapper when wrapper.getCause() != null -> report(wrapper.getCause(), err);
-            case UncheckedIOException wrapper when wrapper.getCause() != null -> report(wrapper.getCause(), err);
-            case IllegalArgumentException e -> say(err, e.getMessage(), ExitCode.BAD_INPUT);
-            case NoSuchFileException e -> say(err, e.getFile() + ": no such file or folder", ExitCode.BAD_INPUT);
-            case AccessDeniedException e -> say(err, e.getFile() + ": permission denied", ExitCode.BAD_INPUT);
-            case FileAlreadyExistsException e -> say(err, e.getFile() + ": a file is in the way", ExitCode.BAD_INPUT);
-            case NoVerdictException e -> say(err, e.getMessage(), ExitCode.NO_VERDICT);
-            case IOException e -> say(err, e.getMessage(), ExitCode.NO_VERDICT);
-            case OutOfMemoryError e -> say(err, "out of memory: " + e.getMessage(), ExitCode.NO_VERDICT);
+    static int report(Throwable thrown, PrintWriter err) {
+        Throwable failure = unwrap(thrown);
+        say(err, switch (failure) {
+            case NoSuchFileException e -> e.getFile() + ": no such file or folder";
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+            case OutOfMemoryError e -> "out of memory: " + e.getMessage();
+            case IllegalArgumentException _, ModelException _, UnknownJobException _, NoVerdictException _, RefusedException _, UnavailableException _, IOException _ -> String.valueOf(failure.getMessage());
             default -> {
                 failure.printStackTrace(err);
-                yield say(err, "internal error: " + failure, ExitCode.NO_VERDICT);
+                yield "internal error: " + failure;
             }
+        });
+        return switch (failure) {
+            case IllegalArgumentException _, ModelException _, UnknownJobException _, NoSuchFileException _, AccessDeniedException _, FileAlreadyExistsException _ -> ExitCode.BAD_INPUT;
+            default -> ExitCode.NO_VERDICT;
         };
     }
 
-    private static int say(PrintWriter err, @Nullable String message, int exitCode) {
-        err.println("reachline: " + message);
-        return exitCode;
+    static void say(PrintWriter err, String message) {
+        err.println("reachline: " + Printable.lines(message));
+    }
+
+    /** Returns the exception that a future or a stream has wrapped. */
+    static Throwable unwrap(Throwable failure) {
+        boolean wraps = failure instanceof CompletionException || failure instanceof ExecutionException || failure instanceof UncheckedIOException;
+        return wraps && failure.getCause() != null ? unwrap(failure.getCause()) : failure;
     }
 }

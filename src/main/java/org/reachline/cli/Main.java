@@ -19,8 +19,15 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         subcommands = {
-            GenerateCommand.class,
+            CheckCommand.class,
+            SubmitCommand.class,
+            ResultCommand.class,
+            StatusCommand.class,
+            CancelCommand.class,
+            ReplayCommand.class,
+            ExportCommand.class,
             CommandLine.HelpCommand.class,
+            GenerateCommand.class,
         })
 public final class Main {
     private Main() {}

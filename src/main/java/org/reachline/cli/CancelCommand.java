@@ -1,0 +1,48 @@
+package org.reachline.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.report.Json;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "cancel", description = "End jobs. A job that has already ended keeps its result.")
+final class CancelCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(arity = "1..*", paramLabel = "ID", description = "A job's id, as submit printed it.")
+    private List<String> jobs;
+
+    @Option(names = "--json", description = "Print each job's final result as JSON.")
+    private boolean json;
+
+    @Mixin
+    private Connection connection;
+
+    @Override
+    public Integer call() throws IOException {
+        int exitCode = ExitCode.CLEAN;
+        try (ClusterClient client = connection.open()) {
+            for (String job : jobs) {
+                try {
+                    Result result = client.cancel(job);
+                    String outcome = result.status() == Status.CANCELLED ? "cancelled" : "had already ended: " + result.status().word();
+                    spec.commandLine().getOut().println(json ? Json.write(result) : job + " " + outcome);
+                } catch (UnknownJobException e) {
+                    exitCode = Failures.report(e, spec.commandLine().getErr());
+                }
+            }
+        }
+        return exitCode;
+    }
+}

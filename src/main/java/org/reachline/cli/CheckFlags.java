@@ -1,0 +1,35 @@
+package org.reachline.cli;
+
+import org.jspecify.annotations.Nullable;
+import org.reachline.task.CheckOptions;
+import org.reachline.web.JobOptions;
+import picocli.CommandLine.Option;
+
+/** The options that say how a model is checked. */
+final class CheckFlags {
+    @Option(names = "--no-reuse", description = "Explore every state one by one; read nothing from the store and compose nothing.")
+    private boolean noReuse;
+
+    @Option(names = "--method", paramLabel = "auto|compose|explore", description = "Override the planner. compose never falls back.")
+    private @Nullable String method;
+
+    @Option(names = "--spread", paramLabel = "N", description = "Explore over exactly N nodes, however small the model.")
+    private @Nullable Integer spread;
+
+    @Option(
+            names = "--max-states",
+            paramLabel = "N",
+            converter = CountConverter.class,
+            description = "Give up on exploring a configuration past this many states. Default: 1e11.")
+    private @Nullable Long maxStates;
+
+    @Option(names = "--fail-fast", description = "Stop each model at its first counterexample, without counts.")
+    private boolean failFast;
+
+    @Option(names = "--checkpoint-every", paramLabel = "SECONDS", description = "The time between the checkpoints of an exploration.")
+    private @Nullable Double checkpointSeconds;
+
+    CheckOptions options() {
+        return new JobOptions(!noReuse, method, spread, maxStates, failFast, checkpointSeconds).resolve();
+    }
+}

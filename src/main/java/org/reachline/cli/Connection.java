@@ -1,0 +1,37 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Option;
+
+/** Which cluster a command speaks to. */
+final class Connection {
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = "${env:REACHLINE_CLUSTER:-}",
+            description = "The cluster's connection file. Default: the variable REACHLINE_CLUSTER.")
+    private String file = "";
+
+    boolean isGiven() {
+        return !file.isEmpty();
+    }
+
+    Path file() {
+        checkArgument(isGiven(), "this command needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        checkArgument(!Files.isDirectory(Path.of(file)), "%s is a folder; --cluster takes a file, such as cluster.json", file);
+        return Path.of(file);
+    }
+
+    ClusterFile read() throws IOException {
+        return ClusterFile.read(file());
+    }
+
+    ClusterClient open() throws IOException {
+        return new ClusterClient(read());
+    }
+}

@@ -1,0 +1,101 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Model;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Progress;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import org.reachline.check.Result;
+import org.reachline.export.GraphExport;
+import org.reachline.report.Printable;
+import org.reachline.report.TextReport;
+import org.reachline.report.Words;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "export", description = "Check a model, or take a cluster's job, and write its full state graph.")
+final class ExportCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(arity = "0..1", paramLabel = "MODEL", description = "A .tnces or .pnml file, plain or gzipped.")
+    private @Nullable Path model;
+
+    @Option(names = "--job", paramLabel = "ID", description = "Export the model of this job, instead of a file.")
+    private @Nullable String job;
+
+    @Option(names = "--format", paramLabel = "aut|dot", description = "Default: dot for a FILE that ends in .dot or .gv, else aut.")
+    private GraphExport.@Nullable Format format;
+
+    @Option(names = {"-o", "--output"}, required = true, paramLabel = "FILE", description = "Appears only when it is complete.")
+    private Path output;
+
+    @Mixin
+    private Venue venue;
+
+    @Mixin
+    private CheckFlags flags;
+
+    @Override
+    public Integer call() throws IOException {
+        CheckOptions options = flags.options();
+        checkArgument(!options.failFast(), "export needs the whole graph, so it cannot --fail-fast");
+        if (model != null && job == null) {
+            try (Checks checks = venue.open(options)) {
+                return export(checks.start(model));
+            }
+        }
+        checkArgument(model == null && job != null, "give either a MODEL or --job ID");
+        try (ClusterClient client = venue.connection().open();
+                JobWatcher watcher = new JobWatcher(client)) {
+            return export(watcher.await(CompletableFuture.completedFuture(job)));
+        }
+    }
+
+    private int export(Ticket ticket) throws IOException {
+        PrintWriter err = spec.commandLine().getErr();
+        try (OutputFile file = new OutputFile(output)) {
+            Result result;
+            try (ProgressLine _ = ProgressLine.of(err, List.of(ticket))) {
+                result = ticket.result().join();
+            }
+            if (!(result instanceof Result.Complete complete)) {
+                err.println(TextReport.of(result, ticket.model()));
+                return result instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(result);
+            }
+            long edges = write(ticket.model().get(), complete, file);
+            file.commit();
+            err.println(Printable.line("%s: %s, %s".formatted(output, Words.count(complete.states(), "state"), Words.count(edges, "edge"))));
+            return ExitCode.CLEAN;
+        }
+    }
+
+    private long write(Model checked, Result.Complete result, OutputFile file) throws IOException {
+        AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
+        Limits limits = venue.limits();
+        GraphExport export = new GraphExport(checked, limits.threads(), new MemoryPool(limits.memoryBytes()), progress::set);
+        try (ProgressLine _ = new ProgressLine(spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {
+            return export.write(result.states(), result.edges(), format(), file.stream());
+        }
+    }
+
+    private GraphExport.Format format() {
+        if (format != null) {
+            return format;
+        }
+        return output.toString().matches(".*\\.(dot|gv)") ? GraphExport.Format.DOT : GraphExport.Format.AUT;
+    }
+}

@@ -1,0 +1,45 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import picocli.CommandLine.Option;
+
+/** How much of the machine a local check or a node may use. */
+final class Limits {
+    private static final int MOST_THREADS = 1_024;
+    private static final double DEFAULT_MEMORY_SHARE = 0.7;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Threads of a local check, or of each node. Default: from the machine's cores.")
+    private @Nullable Integer threads;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Memory for states, such as 4g, in a local check or on each node. Default: from the machine's memory.")
+    private @Nullable Long memoryBytes;
+
+    int threads() {
+        return threadsOr(Runtime.getRuntime().availableProcessors());
+    }
+
+    int threadsOr(int absent) {
+        checkArgument(threads == null || (threads > 0 && threads <= MOST_THREADS), "--threads must be from 1 to %s", MOST_THREADS);
+        return Objects.requireNonNullElse(threads, absent);
+    }
+
+    long memoryBytes() {
+        if (memoryBytes != null) {
+            return memoryBytes;
+        }
+        OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        return (long) (system.getTotalMemorySize() * DEFAULT_MEMORY_SHARE);
+    }
+
+    long memoryBytesOr(long absent) {
+        return Objects.requireNonNullElse(memoryBytes, absent);
+    }
+}

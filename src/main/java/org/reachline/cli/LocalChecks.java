@@ -1,0 +1,25 @@
+package org.reachline.cli;
+
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.reachline.task.CheckOptions;
+import com.google.common.base.Suppliers;
+import org.reachline.check.Job;
+import org.reachline.check.LocalChecker;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+
+/** Checks on this machine. */
+record LocalChecks(LocalChecker checker, CheckOptions options) implements Checks {
+    @Override
+    public Ticket start(Path model) {
+        Supplier<Sources> sources = Suppliers.memoize(() -> Sources.collect(model));
+        Job job = checker.check(model.toString(), () -> ModelReader.parse(sources.get()), options);
+        return new Ticket(job.result(), job::progress, () -> ModelReader.read(sources.get()));
+    }
+
+    @Override
+    public void close() {
+        checker.close();
+    }
+}

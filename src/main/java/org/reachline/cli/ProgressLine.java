@@ -1,0 +1,97 @@
+package org.reachline.cli;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.reachline.task.Progress;
+import java.io.PrintWriter;
+import java.util.concurrent.ScheduledExecutorService;
+import org.reachline.check.Result;
+import org.reachline.report.Words;
+
+/**
+ * Shows on standard error how far the work has come: as one line that is redrawn on a terminal, and as a line every
+ * few seconds in a log. Thread-safe.
+ */
+final class ProgressLine implements AutoCloseable {
+    private static final Duration TERMINAL_PERIOD = Duration.ofMillis(500);
+    private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
+    private static final int RATE_SAMPLES = 6;
+    private static final String ERASE = "\r\033[K";
+    private static final String WITHOUT_WRAPPING = "\033[?7l%s\033[?7h";
+
+    private final boolean terminal = Boolean.getBoolean("reachline.terminal");
+    private final Duration period = terminal ? TERMINAL_PERIOD : LOG_PERIOD;
+    private final PrintWriter err;
+    private final Supplier<Progress> progress;
+    private final Supplier<String> remark;
+    private final Deque<Long> recentStates = new ArrayDeque<>(List.of(0L));
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+    private boolean drawn;
+
+    ProgressLine(PrintWriter err, Supplier<Progress> progress, Supplier<String> remark) {
+        this.err = err;
+        this.progress = progress;
+        this.remark = remark;
+        var _ = timer.scheduleAtFixedRate(this::draw, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    static ProgressLine of(PrintWriter err, List<Ticket> tickets) {
+        return new ProgressLine(
+                err,
+                () -> tickets.stream()
+                        .map(ProgressLine::progressOf)
+                        .reduce(Progress.NONE, (sum, next) -> new Progress(sum.states() + next.states(), sum.frontier() + next.frontier())),
+                () -> tickets.stream().filter(ticket -> ticket.result().isDone()).count() + " of " + Words.count(tickets.size(), "revision") + " done");
+    }
+
+    /** Prints where the line stood. It is drawn again below. */
+    synchronized void print(PrintWriter stream, String text) {
+        erase();
+        stream.println(text);
+    }
+
+    @Override
+    public synchronized void close() {
+        timer.shutdownNow();
+        erase();
+    }
+
+    private static Progress progressOf(Ticket ticket) {
+        Progress last = ticket.progress().get();
+        if (!ticket.result().isDone()) {
+            return last;
+        }
+        long explored = ticket.result().exceptionally(_ -> null).join() instanceof Result.Complete complete ? complete.work().exploredStates() : 0;
+        return new Progress(Math.max(explored, last.states()), 0);
+    }
+
+    private synchronized void draw() {
+        if (timer.isShutdown()) {
+            return;
+        }
+        Progress now = progress.get();
+        long rate = Math.max(0, now.states() - recentStates.getFirst()) * 1000 / (period.toMillis() * recentStates.size());
+        recentStates.addLast(now.states());
+        if (recentStates.size() > RATE_SAMPLES) {
+            recentStates.removeFirst();
+        }
+        String line = "%s, frontier %s, %s states/s, %s"
+                .formatted(Words.count(now.states(), "state"), Words.number(now.frontier()), Words.number(rate), remark.get());
+        err.print(terminal ? ERASE + WITHOUT_WRAPPING.formatted(line) : line + "\n");
+        err.flush();
+        drawn = terminal;
+    }
+
+    private void erase() {
+        if (drawn) {
+            err.print(ERASE);
+            err.flush();
+            drawn = false;
+        }
+    }
+}

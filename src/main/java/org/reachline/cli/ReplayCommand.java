@@ -1,0 +1,75 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.reachline.model.Model;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.reachline.check.Counterexample;
+import org.reachline.language.ModelReader;
+import org.reachline.report.Endings;
+import org.reachline.report.Json;
+import org.reachline.report.Markings;
+import org.reachline.report.Playback;
+import org.reachline.report.Printable;
+import org.reachline.report.Step;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "replay", description = "Fire a trace with the plain interpreter and show each state. Exits with 1 if the trace does not hold.")
+final class ReplayCommand implements Callable<Integer> {
+    private static final int LIMIT_MEBIBYTES = 256;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or .pnml file.")
+    private Path modelFile;
+
+    @Parameters(index = "1", paramLabel = "TRACE", description = "A counterexample, as --traces writes it.")
+    private Path traceFile;
+
+    @Override
+    public Integer call() throws IOException {
+        Model model = ModelReader.read(modelFile);
+        Counterexample claim = readTrace();
+        Playback.End end = new Playback(model).play(claim, step -> show(model, step));
+        if (end.fault() != null) {
+            print("The trace does not hold: " + end.fault());
+            return ExitCode.FOUND;
+        }
+        print("The trace holds. " + Endings.title(claim) + ":");
+        Endings.explain(model, claim, end.state()).forEach(reason -> print("  " + reason));
+        return ExitCode.CLEAN;
+    }
+
+    private Counterexample readTrace() throws IOException {
+        checkArgument(!Files.isDirectory(traceFile), "%s is a folder, not a trace", traceFile);
+        try (InputStream content = Files.newInputStream(traceFile)) {
+            byte[] json = content.readNBytes(LIMIT_MEBIBYTES << 20);
+            checkArgument(content.read() < 0, "it is larger than %s MiB", LIMIT_MEBIBYTES);
+            Counterexample claim = Json.read(json, Counterexample.class);
+            checkArgument(
+                    claim.kind() != null && claim.configuration() != null && claim.trace() != null && !claim.trace().contains(null),
+                    "it needs a kind, a configuration and a list of entries named trace");
+            return claim;
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(traceFile + " is not a trace file: " + e.getMessage(), e);
+        }
+    }
+
+    private void show(Model model, Step step) {
+        print("Step %s, time %s: %s".formatted(step.number(), step.time(), step.action()));
+        String configuration = model.configurations().get(step.after().configuration()).name();
+        print("  " + configuration + ": " + String.join(" ", Markings.describe(model, step.after())));
+    }
+
+    private void print(String line) {
+        spec.commandLine().getOut().println(Printable.line(line));
+    }
+}

@@ -1,0 +1,41 @@
+package org.reachline.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.concurrent.Callable;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "result", description = "Print the results of jobs, as check does.")
+final class ResultCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(arity = "1..*", paramLabel = "ID", description = "A job's id, as submit printed it.")
+    private List<String> jobs;
+
+    @Option(names = "--wait", description = "Wait until the jobs have ended.")
+    private boolean wait;
+
+    @Mixin
+    private Connection connection;
+
+    @Mixin
+    private Reporting reporting;
+
+    @Override
+    public Integer call() throws IOException {
+        try (ClusterClient client = connection.open();
+                JobWatcher watcher = new JobWatcher(client)) {
+            Function<String, Ticket> ask = job -> wait ? watcher.await(CompletableFuture.completedFuture(job)) : watcher.peek(job);
+            return reporting.report(spec.commandLine(), () -> jobs.stream().map(ask).toList());
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.io.IOException;
+import java.util.List;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.concurrent.Callable;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobSummary;
+import org.reachline.report.Json;
+import org.reachline.report.StatusReport;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "Show a cluster's nodes, its queue and its newest jobs.")
+final class StatusCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Option(names = "--jobs", paramLabel = "N", description = "How many of the newest jobs to list. Default: ${DEFAULT-VALUE}.")
+    private int jobLimit = 20;
+
+    @Mixin
+    private Connection connection;
+
+    record Overview(@JsonUnwrapped ClusterStatus status, List<JobSummary> jobs) {}
+
+    @Override
+    public Integer call() throws IOException {
+        checkArgument(jobLimit >= 0, "--jobs must be 0 or more");
+        try (ClusterClient client = connection.open()) {
+            ClusterStatus status = client.status();
+            List<JobSummary> jobs = client.jobs(jobLimit);
+            spec.commandLine().getOut().println(json ? Json.write(new Overview(status, jobs)) : StatusReport.of(status, jobs));
+        }
+        return ExitCode.CLEAN;
+    }
+}

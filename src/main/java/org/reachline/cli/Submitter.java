@@ -1,0 +1,43 @@
+package org.reachline.cli;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.reachline.task.CheckOptions;
+import org.reachline.cluster.Submission;
+import org.reachline.language.Sources;
+import org.reachline.web.ClusterClient;
+
+/** Reads and submits models a few at a time, in about the order given. Thread-safe. */
+final class Submitter implements AutoCloseable {
+    private static final int AT_ONCE = 8;
+
+    private final ClusterClient client;
+    private final CheckOptions options;
+    private final ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
+
+    Submitter(ClusterClient client, CheckOptions options) {
+        this.client = client;
+        this.options = options;
+    }
+
+    /** Completes with the job's id once the job is durable. */
+    CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
+        return CompletableFuture.supplyAsync(
+                () -> client.submit(new Submission(UUID.randomUUID().toString(), owner(), model.toString(), reader.apply(model), options)),
+                threads);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private static String owner() {
+        return Objects.requireNonNullElse(System.getenv("REACHLINE_OWNER"), System.getProperty("user.name"));
+    }
+}

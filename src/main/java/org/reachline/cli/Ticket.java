@@ -1,0 +1,14 @@
+package org.reachline.cli;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.reachline.model.Model;
+import org.reachline.task.Progress;
+import org.reachline.check.Result;
+
+/**
+ * One model on its way to a result. Thread-safe.
+ *
+ * @param model gives the model as it was checked, which takes a while
+ */
+record Ticket(CompletableFuture<Result> result, Supplier<Progress> progress, Supplier<Model> model) {}

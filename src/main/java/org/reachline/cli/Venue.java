@@ -1,0 +1,55 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.task.CheckOptions;
+import org.reachline.check.LocalChecker;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Where models are checked: on a cluster if one is named, and else on this machine. */
+final class Venue {
+    @Mixin
+    private Connection connection;
+
+    @Mixin
+    private Limits limits;
+
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "Without a cluster: where reusable results and checkpoints are kept. Default: ~/.cache/reachline.")
+    private @Nullable Path data;
+
+    Connection connection() {
+        return connection;
+    }
+
+    Limits limits() {
+        return limits;
+    }
+
+    Checks open(CheckOptions options) throws IOException {
+        if (connection.isGiven()) {
+            return new ClusterChecks(connection.open(), options);
+        }
+        checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        Path folder = data == null ? cacheFolder() : data;
+        checkArgument(Files.isDirectory(folder) || !Files.exists(folder), "%s is not a folder", folder);
+        return new LocalChecks(new LocalChecker(folder, limits.threads(), limits.memoryBytes()), options);
+    }
+
+    private static Path cacheFolder() {
+        return variable("XDG_CACHE_HOME")
+                .orElseGet(() -> variable("HOME").orElse(Path.of(System.getProperty("user.home"))).resolve(".cache"))
+                .resolve("reachline");
+    }
+
+    private static Optional<Path> variable(String name) {
+        return Optional.ofNullable(System.getenv(name)).map(Path::of).filter(Path::isAbsolute);
+    }
+}

@@ -1,0 +1,65 @@
+package org.reachline.export;
+
+import static com.google.common.base.Preconditions.checkState;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Model;
+import org.reachline.report.Words;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Progress;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+
+/** Streams the state graph of a checked model, and fails unless it has the very counts that the check reported. */
+public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
+    public static final int MOST_STATES = 1_000_000_000;
+
+    private static final int BUFFER_CHARACTERS = 1 << 16;
+
+    /** The file formats. */
+    public enum Format {
+        AUT,
+        DOT
+    }
+
+    /**
+     * Writes the graph, and returns its number of edges.
+     *
+     * @param edges is null if the check could not give them; they are then counted first
+     */
+    public long write(BigInteger states, @Nullable BigInteger edges, Format format, OutputStream output) throws IOException {
+        if (states.compareTo(BigInteger.valueOf(MOST_STATES)) > 0) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT,
+                    "the graph has " + Words.count(states, "state") + ", and export writes at most " + Words.number(MOST_STATES));
+        }
+        int stateCount = states.intValueExact();
+        long edgeCount = edges == null ? walk(stateCount, new AutWriter(Writer.nullWriter())) : edges.longValueExact();
+        Writer text = new BufferedWriter(new OutputStreamWriter(output, UTF_8), BUFFER_CHARACTERS);
+        GraphWriter writer = switch (format) {
+            case AUT -> new AutWriter(text);
+            case DOT -> new DotWriter(model, text);
+        };
+        writer.begin(stateCount, edgeCount);
+        long written = walk(stateCount, writer);
+        checkState(written == edgeCount, "the graph has %s edges, but its check reported %s", written, edgeCount);
+        writer.end();
+        text.flush();
+        return written;
+    }
+
+    private long walk(int states, GraphWriter writer) throws IOException {
+        try (StateNumbers numbers = new StateNumbers(states, memory)) {
+            long edges = new GraphWalk(model, numbers, writer).run(threads, onProgress);
+            checkState(numbers.size() == states, "the graph has %s states, but its check reported %s", numbers.size(), states);
+            return edges;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package org.reachline.report;
+
+import java.util.Locale;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.reachline.model.Model;
+import com.ctc.wstx.stax.WstxOutputFactory;
+import java.io.ByteArrayOutputStream;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Result;
+
+/**
+ * Results as JUnit XML: a suite for each model and a case for each configuration. A finding is a failure, and a model
+ * without a verdict an error. One thread uses it at a time.
+ */
+public final class JUnitReport {
+    private static final String WHOLE_MODEL = "model";
+
+    private final List<Suite> suites = new ArrayList<>();
+
+    private enum Mark {
+        PASSED,
+        FAILURE,
+        ERROR,
+        SKIPPED
+    }
+
+    private record Case(String name, Mark mark, String message, String detail) {}
+
+    private record Suite(String name, double seconds, List<Case> cases, List<String> warnings) {}
+
+    /** The model is asked for only if there is a counterexample to tell. */
+    public void add(Result result, Supplier<Model> model) {
+        suites.add(
+                switch (result) {
+                    case Result.Complete complete ->
+                        new Suite(
+                                result.model(),
+                                complete.work().seconds(),
+                                complete.configurations().stream().map(row -> caseOf(row, model)).toList(),
+                                complete.warnings());
+                    case Result.Stopped stopped -> {
+                        Counterexample found = stopped.counterexample();
+                        Case only = new Case(found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), model));
+                        yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
+                    }
+                    case Result.Pending _ -> withoutVerdict(result, "no verdict yet");
+                    case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error());
+                });
+    }
+
+    public byte[] toXml() {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(bytes, "UTF-8");
+            xml.writeStartDocument("UTF-8", "1.0");
+            start(xml, "testsuites", "reachline");
+            writeCounts(xml, suites.stream().flatMap(suite -> suite.cases().stream()).toList());
+            for (Suite suite : suites) {
+                write(xml, suite);
+            }
+            xml.writeEndDocument();
+            xml.close();
+        } catch (XMLStreamException e) {
+            throw new IllegalStateException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static Suite withoutVerdict(Result result, String cause) {
+        Case only = new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause);
+        return new Suite(result.model(), 0, List.of(only), List.of());
+    }
+
+    private static Case caseOf(ConfigurationResult row, Supplier<Model> model) {
+        Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
+        Mark mark = row.counterexamples().isEmpty() ? unlessFailed : Mark.FAILURE;
+        return new Case(row.name(), mark, Verdicts.of(row), tell(row.counterexamples(), model));
+    }
+
+    private static String tell(List<Counterexample> counterexamples, Supplier<Model> model) {
+        return counterexamples.stream()
+                .map(found -> CounterexampleText.heading(found) + ":\n" + String.join("\n", CounterexampleText.lines(model.get(), found)))
+                .collect(Collectors.joining("\n\n"));
+    }
+
+    private static void write(XMLStreamWriter xml, Suite suite) throws XMLStreamException {
+        start(xml, "testsuite", suite.name());
+        writeCounts(xml, suite.cases());
+        xml.writeAttribute("time", String.format(Locale.ROOT, "%.3f", suite.seconds()));
+        for (Case test : suite.cases()) {
+            start(xml, "testcase", test.name());
+            xml.writeAttribute("classname", Printable.line(suite.name()));
+            if (test.mark() != Mark.PASSED) {
+                xml.writeStartElement(test.mark().name().toLowerCase(Locale.ROOT));
+                xml.writeAttribute("message", Printable.line(test.message()));
+                xml.writeCharacters(Printable.lines(test.detail()));
+                xml.writeEndElement();
+            }
+            xml.writeEndElement();
+        }
+        if (!suite.warnings().isEmpty()) {
+            xml.writeStartElement("system-out");
+            xml.writeCharacters(Printable.lines(String.join("\n", suite.warnings())));
+            xml.writeEndElement();
+        }
+        xml.writeEndElement();
+    }
+
+    private static void start(XMLStreamWriter xml, String element, String name) throws XMLStreamException {
+        xml.writeCharacters("\n");
+        xml.writeStartElement(element);
+        xml.writeAttribute("name", Printable.line(name));
+    }
+
+    private static void writeCounts(XMLStreamWriter xml, List<Case> cases) throws XMLStreamException {
+        xml.writeAttribute("tests", Integer.toString(cases.size()));
+        xml.writeAttribute("failures", count(cases, Mark.FAILURE));
+        xml.writeAttribute("errors", count(cases, Mark.ERROR));
+        xml.writeAttribute("skipped", count(cases, Mark.SKIPPED));
+    }
+
+    private static String count(List<Case> cases, Mark mark) {
+        return Long.toString(cases.stream().filter(test -> test.mark() == mark).count());
+    }
+}

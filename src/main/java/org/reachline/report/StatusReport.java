@@ -1,0 +1,65 @@
+package org.reachline.report;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.reachline.transport.Peer;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobSummary;
+
+/** A cluster's nodes, queue and newest jobs, for a person. */
+public final class StatusReport {
+    private StatusReport() {}
+
+    public static String of(ClusterStatus status, List<JobSummary> jobs) {
+        List<String> lines = new ArrayList<>(nodes(status));
+        ClusterStatus.Backlog backlog = status.backlog();
+        lines.add("");
+        lines.add("Jobs:  %s running, %s queued, %s ended".formatted(backlog.runningJobs(), backlog.queuedJobs(), backlog.endedJobs()));
+        lines.add("Tasks: %s running, %s queued; %s stored, frontier %s".formatted(
+                backlog.runningTasks(),
+                backlog.queuedTasks(),
+                Words.count(status.progress().states(), "state"),
+                Words.number(status.progress().frontier())));
+        if (!jobs.isEmpty()) {
+            lines.add("");
+            lines.addAll(jobs(jobs));
+        }
+        return String.join("\n", lines);
+    }
+
+    private static List<String> nodes(ClusterStatus status) {
+        Table table = new Table("Node", "Machine", "Address", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
+        Set<String> silent = new TreeSet<>(status.catalog());
+        for (ClusterStatus.NodeStatus node : status.nodes()) {
+            Peer peer = node.peer();
+            String role = silent.remove(peer.name()) ? "catalog" : "";
+            table.add(
+                    peer.name(),
+                    peer.machine(),
+                    peer.host() + ":" + peer.port(),
+                    peer.name().equals(status.leader()) ? "leader" : role,
+                    node.busyThreads() + " of " + node.threads(),
+                    Words.number(node.usedMemoryBytes() >> 20) + " of " + Words.number(node.memoryBytes() >> 20),
+                    Words.number(node.freeDiskBytes() >> 20));
+        }
+        silent.forEach(name -> table.add(name, "", "", "catalog, DOWN", "", "", ""));
+        return table.lines();
+    }
+
+    private static List<String> jobs(List<JobSummary> jobs) {
+        Table table = new Table("Job", "Model", "Owner", "Status", ">States");
+        for (JobSummary job : jobs) {
+            long failing = job.verdicts().stream().filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty()).count();
+            BigInteger states = job.verdicts().stream()
+                    .map(JobSummary.Verdict::states)
+                    .reduce(BigInteger::add)
+                    .orElse(BigInteger.valueOf(job.progress().states()));
+            String verdict = failing == 0 ? ", ok" : ", FINDINGS in " + Words.count(failing, "configuration");
+            table.add(job.job(), job.model(), job.owner(), job.status().word() + (job.verdicts().isEmpty() ? "" : verdict), Words.number(states));
+        }
+        return table.lines();
+    }
+}

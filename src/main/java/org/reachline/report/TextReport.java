@@ -1,0 +1,122 @@
+package org.reachline.report;
+
+import java.util.Locale;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.reachline.model.Model;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Counterexample;
+import org.reachline.check.JobWork;
+import org.reachline.check.Result;
+import org.reachline.check.Reuse;
+
+/** One model's result for a person: the verdict, a table of configurations, counterexamples and warnings. */
+public final class TextReport {
+    private static final int TOLD_COUNTEREXAMPLES = 3;
+    private static final int MOST_WARNINGS = 20;
+
+    private final List<String> lines = new ArrayList<>();
+    private final Supplier<Model> model;
+
+    private TextReport(Supplier<Model> model) {
+        this.model = model;
+    }
+
+    /** The model is asked for only if there is a counterexample to tell. */
+    public static String of(Result result, Supplier<Model> model) {
+        TextReport report = new TextReport(model);
+        switch (result) {
+            case Result.Complete complete -> report.addComplete(complete);
+            case Result.Stopped stopped -> {
+                report.lines.add(stopped.model() + ": STOPPED at the first counterexample");
+                report.addCounterexamples(List.of(stopped.counterexample()));
+            }
+            case Result.Pending pending ->
+                report.lines.add("%s: %s, %s so far".formatted(
+                        pending.model(), pending.status().word(), Words.count(pending.progress().states(), "state")));
+            case Result.Unanswered unanswered -> report.addUnanswered(unanswered);
+        }
+        return report.lines.stream().map(Printable::line).collect(Collectors.joining("\n"));
+    }
+
+    private void addUnanswered(Result.Unanswered result) {
+        // A cause that starts with its file and line stands as it is, so that editors can jump to it.
+        String prefix = result.error().startsWith(result.model() + ":") ? "" : result.model() + ": " + result.status().word() + ": ";
+        (prefix + result.error()).lines().forEach(lines::add);
+    }
+
+    private void addComplete(Result.Complete result) {
+        lines.add(result.model() + ": " + Verdicts.of(result));
+        String edges = result.edges() == null ? "" : ", " + Words.count(result.edges(), "edge");
+        lines.add("  " + Words.count(result.states(), "state") + edges + ", " + work(result.work()));
+        lines.add("");
+        Table table = new Table("Configuration", ">States", ">Edges", "Verdict", "Answer");
+        for (ConfigurationResult row : result.configurations()) {
+            table.add(
+                    row.name(),
+                    Words.number(row.states()),
+                    row.edges() == null ? "-" : Words.number(row.edges()),
+                    Verdicts.of(row),
+                    origin(row.reuse()));
+        }
+        table.lines().forEach(line -> lines.add("  " + line));
+        addCounterexamples(result.counterexamples());
+        addWarnings(result.warnings());
+    }
+
+    private void addCounterexamples(List<Counterexample> counterexamples) {
+        List<Counterexample> shortestFirst = counterexamples.stream()
+                .sorted(Comparator.comparingInt(counterexample -> counterexample.trace().size()))
+                .toList();
+        shortestFirst.stream().limit(TOLD_COUNTEREXAMPLES).forEach(counterexample -> {
+            lines.add("");
+            lines.add("  " + CounterexampleText.heading(counterexample) + ":");
+            CounterexampleText.lines(model.get(), counterexample).forEach(line -> lines.add("    " + line));
+        });
+        if (shortestFirst.size() > TOLD_COUNTEREXAMPLES) {
+            lines.add("");
+            lines.add("  " + Words.count(shortestFirst.size() - TOLD_COUNTEREXAMPLES, "more counterexample")
+                    + ": write them with --traces DIR and read them with replay.");
+        }
+    }
+
+    private void addWarnings(List<String> warnings) {
+        if (!warnings.isEmpty()) {
+            lines.add("");
+            lines.add("  Warnings:");
+        }
+        warnings.stream().limit(MOST_WARNINGS).forEach(warning -> lines.add("    " + warning));
+        if (warnings.size() > MOST_WARNINGS) {
+            lines.add("    and " + (warnings.size() - MOST_WARNINGS) + " more, which --json lists");
+        }
+    }
+
+    private static String work(JobWork work) {
+        String resumed = work.resumedStates() == 0 ? "" : ", " + Words.count(work.resumedStates(), "state") + " from a checkpoint";
+        return String.format(Locale.ROOT, "%.2f s%s", work.seconds(), resumed);
+    }
+
+    private static String origin(Reuse reuse) {
+        return switch (reuse.source()) {
+            case NONE -> "";
+            case STORED -> "reused";
+            case COMPOSED -> "composed" + spaces(reuse);
+            case EXPLORED -> "explored" + spaces(reuse);
+        };
+    }
+
+    private static String spaces(Reuse reuse) {
+        List<String> parts = new ArrayList<>();
+        if (!reuse.reused().isEmpty()) {
+            parts.add("reused " + Words.count(reuse.reused().size(), "module space"));
+        }
+        if (!reuse.rebuilt().isEmpty()) {
+            String cause = reuse.changed().isEmpty() ? "" : " for new or changed " + Words.some(reuse.changed());
+            parts.add("built " + Words.count(reuse.rebuilt().size(), "module space") + cause);
+        }
+        return parts.isEmpty() ? "" : ": " + String.join(", ", parts);
+    }
+}

@@ -1,0 +1,62 @@
+package org.reachline.report;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.reachline.model.Instance;
+import org.reachline.model.Model;
+import org.reachline.check.Counterexample;
+
+/**
+ * A counterexample sorted by module, for the web page to step through.
+ *
+ * @param moments starts with the initial state
+ * @param ending says what is wrong with the last state
+ */
+public record Timeline(String title, List<Moment> moments, List<String> ending) {
+    /** One step, with what it did to each module that it touched. */
+    public record Moment(long time, String configuration, String action, Map<String, Activity> modules) {}
+
+    /** The transitions that a module fired, and the new tokens of its places that changed, by their local names. */
+    public record Activity(List<String> fired, Map<String, Integer> tokens) {}
+
+    public static Timeline of(Model model, Counterexample counterexample) {
+        Owners owners = new Owners(model);
+        List<Moment> moments = new ArrayList<>();
+        Playback.End end = new Playback(model).play(counterexample, step -> moments.add(moment(model, owners, step)));
+        return new Timeline(
+                CounterexampleText.heading(counterexample), moments, Endings.explain(model, counterexample, end.state()));
+    }
+
+    private static Moment moment(Model model, Owners owners, Step step) {
+        Map<String, Activity> modules = new LinkedHashMap<>();
+        Function<Owners.Name, Activity> activity =
+                name -> modules.computeIfAbsent(name.module(), _ -> new Activity(new ArrayList<>(), new LinkedHashMap<>()));
+        for (Step.Change change : step.changes(model)) {
+            Owners.Name name = owners.split(change.place());
+            activity.apply(name).tokens().put(name.local(), change.after());
+        }
+        if (step.entry() != null && step.entry().fire() != null) {
+            step.entry().fire().stream().map(owners::split).forEach(name -> activity.apply(name).fired().add(name.local()));
+        }
+        return new Moment(step.time(), model.configurations().get(step.after().configuration()).name(), step.action(), modules);
+    }
+
+    /** Splits full names. A PNML net is one module without a path, and its names may hold dots. */
+    private record Owners(Model model) {
+        record Name(String module, String local) {}
+
+        Name split(String name) {
+            Instance first = model.configurations().stream()
+                    .flatMap(configuration -> configuration.instances().stream())
+                    .findFirst()
+                    .orElseThrow();
+            int dot = name.lastIndexOf('.');
+            return first.path().isEmpty() || dot < 0
+                    ? new Name(first.module(), name)
+                    : new Name(name.substring(0, dot), name.substring(dot + 1));
+        }
+    }
+}

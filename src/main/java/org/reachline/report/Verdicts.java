@@ -1,0 +1,51 @@
+package org.reachline.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Result;
+import org.reachline.check.Counterexample;
+
+/** Puts what was found into a few words. */
+public final class Verdicts {
+    private Verdicts() {}
+
+    /** Returns all counterexamples of a result, whatever its status. */
+    public static List<Counterexample> counterexamples(Result result) {
+        return switch (result) {
+            case Result.Complete complete -> complete.counterexamples();
+            case Result.Stopped stopped -> List.of(stopped.counterexample());
+            case Result.Pending _, Result.Unanswered _ -> List.of();
+        };
+    }
+
+    static String of(ConfigurationResult configuration) {
+        List<String> findings = new ArrayList<>();
+        if (configuration.deadlock()) {
+            findings.add("DEADLOCK");
+        }
+        if (!configuration.violated().isEmpty()) {
+            findings.add("VIOLATES " + Words.some(configuration.violated()));
+        }
+        if (findings.isEmpty()) {
+            return configuration.states().signum() == 0 ? "never entered" : "ok";
+        }
+        return String.join(", ", findings);
+    }
+
+    static String of(Result.Complete result) {
+        long deadlocks = result.configurations().stream().filter(ConfigurationResult::deadlock).count();
+        long violations = result.configurations().stream()
+                .filter(configuration -> !configuration.violated().isEmpty())
+                .count();
+        List<String> findings = new ArrayList<>();
+        String ofAll = " of " + Words.count(result.configurations().size(), "configuration");
+        if (deadlocks > 0) {
+            findings.add("DEADLOCK in " + deadlocks + ofAll);
+        }
+        if (violations > 0) {
+            findings.add("INVARIANT VIOLATED in " + violations + ofAll);
+        }
+        return findings.isEmpty() ? "ok, no deadlock and no violated invariant" : String.join(", ", findings);
+    }
+}

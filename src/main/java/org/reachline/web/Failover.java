@@ -1,0 +1,126 @@
+package org.reachline.web;
+
+import com.google.common.base.Joiner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.reachline.transport.Peer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.TimeoutException;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.report.Json;
+
+/**
+ * Repeats a request on one catalog member after another until one serves it, so every request must be safe to repeat.
+ * A member that is dead, silent or cut off from the leader is passed over. Thread-safe.
+ */
+final class Failover implements AutoCloseable {
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MOST_DOUBLINGS = 4;
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final int UNAVAILABLE = 503;
+
+    private final ClusterFile cluster;
+    private final Patience patience;
+    private final HttpClient http;
+    private volatile int preferred;
+
+    Failover(ClusterFile cluster, Patience patience) {
+        this.cluster = cluster;
+        this.patience = patience;
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(FIRST_TIMEOUT)
+                .sslContext(cluster.credentials().clientContext())
+                .build();
+    }
+
+    /** Returns where a member serves: over TLS, unless it is on loopback. */
+    static URI address(Peer member) throws IOException {
+        String scheme = InetAddress.getByName(member.host()).isLoopbackAddress() ? "http" : "https";
+        try {
+            return new URI(scheme, null, member.host(), ClusterFile.apiPort(member), "/", null, null);
+        } catch (URISyntaxException e) {
+            throw new IOException("not a host name: " + member.host(), e);
+        }
+    }
+
+    /**
+     * Returns the first reply that is not "unavailable", or throws {@link UnavailableException}.
+     *
+     * @param body makes the request a POST
+     * @param wait is how long the server is asked to hold the request
+     */
+    HttpResponse<byte[]> send(String path, byte @Nullable [] body, Duration wait) {
+        long startNanos = patience.nowNanos();
+        List<Peer> members = cluster.catalog();
+        int[] timeouts = new int[members.size()];
+        while (true) {
+            SortedMap<String, String> causes = new TreeMap<>();
+            int first = preferred;
+            for (int tried = 0; tried < members.size(); tried++) {
+                int index = (first + tried) % members.size();
+                Peer member = members.get(index);
+                try {
+                    Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts[index], MOST_DOUBLINGS));
+                    HttpResponse<byte[]> response = sendTo(member, path, body, wait.plus(timeout));
+                    preferred = index;
+                    patience.served();
+                    return response;
+                } catch (TimeoutException e) {
+                    // A busy member looks like a paused one, so it gets longer next time.
+                    timeouts[index]++;
+                    causes.put(member.name(), "no answer");
+                } catch (IOException e) {
+                    causes.put(member.name(), e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
+                }
+            }
+            if (patience.isExhausted(startNanos)) {
+                throw new UnavailableException("the cluster is unreachable: " + Joiner.on("; ").withKeyValueSeparator(": ").join(causes));
+            }
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private HttpResponse<byte[]> sendTo(Peer member, String path, byte @Nullable [] body, Duration timeout)
+            throws IOException, TimeoutException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
+                .header("Authorization", Gate.BEARER + cluster.credentials().secret());
+        if (body != null) {
+            request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        }
+        // The client's own timeout would not cover a member that pauses in the middle of its reply.
+        CompletableFuture<HttpResponse<byte[]>> exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            HttpResponse<byte[]> response = Uninterruptibles.getUninterruptibly(exchange, timeout);
+            if (response.statusCode() == UNAVAILABLE) {
+                patience.heard();
+                throw new IOException(Replies.Problem.in(response));
+            }
+            return response;
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } finally {
+            exchange.cancel(true);
+        }
+    }
+}

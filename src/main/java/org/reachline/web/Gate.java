@@ -1,0 +1,52 @@
+package org.reachline.web;
+
+import java.util.Objects;
+import org.reachline.transport.Credentials;
+import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
+import io.javalin.http.UnauthorizedResponse;
+import io.javalin.security.BasicAuthCredentials;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+
+/**
+ * Admits only requests that carry the cluster's secret, over TLS unless they come from loopback.
+ *
+ * <p>A browser gives the secret as a password, and then adds it even to requests that other sites cause. So a password
+ * only reads; a change needs the secret as a bearer token.
+ */
+final class Gate implements Handler {
+    static final String BEARER = "Bearer ";
+
+    private final Credentials credentials;
+
+    Gate(Credentials credentials) {
+        this.credentials = credentials;
+    }
+
+    @Override
+    public void handle(Context context) throws UnknownHostException {
+        context.header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
+        context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
+        context.header(Header.CACHE_CONTROL, "no-store");
+        if (!context.req().isSecure() && !InetAddress.getByName(context.req().getRemoteAddr()).isLoopbackAddress()) {
+            throw new ForbiddenResponse("use HTTPS");
+        }
+        if (!credentials.accepts(presentedSecret(context))) {
+            context.header(Header.WWW_AUTHENTICATE, "Basic realm=\"Reachline: any user, the cluster's secret as password\"");
+            throw new UnauthorizedResponse("the cluster's secret is missing or wrong");
+        }
+    }
+
+    private static String presentedSecret(Context context) {
+        String authorization = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
+        if (authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            return authorization.substring(BEARER.length());
+        }
+        BasicAuthCredentials login = context.basicAuthCredentials();
+        return login != null && context.method().equals(HandlerType.GET) ? login.getPassword() : "";
+    }
+}

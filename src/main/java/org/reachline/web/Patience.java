@@ -1,0 +1,46 @@
+package org.reachline.web;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+/**
+ * Decides how long a client tries a cluster that does not answer. The more it has heard from the cluster, the longer:
+ * a cluster that is down is reported soon, and one that restarts under a waiting client is waited for. Thread-safe.
+ */
+final class Patience {
+    private static final Duration UNHEARD = Duration.ofSeconds(8);
+    private static final Duration UNAVAILABLE = Duration.ofSeconds(30);
+    private static final Duration SERVED = Duration.ofSeconds(180);
+
+    private final LongSupplier nanoClock;
+    private Duration limit = UNHEARD;
+    private @Nullable Long outageStartNanos;
+
+    Patience(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    long nowNanos() {
+        return nanoClock.getAsLong();
+    }
+
+    synchronized void served() {
+        limit = SERVED;
+        outageStartNanos = null;
+    }
+
+    /** Notes that a member is up, although it cannot serve. */
+    synchronized void heard() {
+        limit = Comparators.max(limit, UNAVAILABLE);
+    }
+
+    /** Notes that a call has failed on every member. Calls share an outage, so that they do not each wait it out. */
+    synchronized boolean isExhausted(long callStartNanos) {
+        long now = nowNanos();
+        if (outageStartNanos == null) {
+            outageStartNanos = now;
+        }
+        return Math.max(now - callStartNanos, now - outageStartNanos) >= limit.toNanos();
+    }
+}

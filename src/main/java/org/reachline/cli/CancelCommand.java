@@ -36,7 +36,9 @@ final class CancelCommand implements Callable<Integer> {
             for (String job : jobs) {
                 try {
                     Result result = client.cancel(job);
-                    String outcome = result.status() == Status.CANCELLED ? "cancelled" : "had already ended: " + result.status().word();
+                    String outcome = result.status() == Status.CANCELLED
+                            ? "cancelled"
+                            : "had already ended: " + result.status().word();
                     spec.commandLine().getOut().println(json ? Json.write(result) : job + " " + outcome);
                 } catch (UnknownJobException e) {
                     exitCode = Failures.report(e, spec.commandLine().getErr());

@@ -30,7 +30,8 @@ final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Checks checks = venue.open(flags.options())) {
-            return reporting.report(spec.commandLine(), () -> models.stream().map(checks::start).toList());
+            return reporting.report(
+                    spec.commandLine(), () -> models.stream().map(checks::start).toList());
         }
     }
 }

@@ -7,13 +7,21 @@ import picocli.CommandLine.Option;
 
 /** The options that say how a model is checked. */
 final class CheckFlags {
-    @Option(names = "--no-reuse", description = "Explore every state one by one; read nothing from the store and compose nothing.")
+    @Option(
+            names = "--no-reuse",
+            description = "Explore every state one by one; read nothing from the store and compose nothing.")
     private boolean noReuse;
 
-    @Option(names = "--method", paramLabel = "auto|compose|explore", description = "Override the planner. compose never falls back.")
+    @Option(
+            names = "--method",
+            paramLabel = "auto|compose|explore",
+            description = "Override the planner. compose never falls back.")
     private @Nullable String method;
 
-    @Option(names = "--spread", paramLabel = "N", description = "Explore over exactly N nodes, however small the model.")
+    @Option(
+            names = "--spread",
+            paramLabel = "N",
+            description = "Explore over exactly N nodes, however small the model.")
     private @Nullable Integer spread;
 
     @Option(
@@ -26,7 +34,10 @@ final class CheckFlags {
     @Option(names = "--fail-fast", description = "Stop each model at its first counterexample, without counts.")
     private boolean failFast;
 
-    @Option(names = "--checkpoint-every", paramLabel = "SECONDS", description = "The time between the checkpoints of an exploration.")
+    @Option(
+            names = "--checkpoint-every",
+            paramLabel = "SECONDS",
+            description = "The time between the checkpoints of an exploration.")
     private @Nullable Double checkpointSeconds;
 
     CheckOptions options() {

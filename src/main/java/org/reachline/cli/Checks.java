@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import java.nio.file.Path;
+
 /** Checks models side by side, with the same options. */
 interface Checks extends AutoCloseable {
     /** Starts on a file without blocking. Whatever is wrong with the file is told in its result. */

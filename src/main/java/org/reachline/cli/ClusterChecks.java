@@ -3,13 +3,13 @@ package org.reachline.cli;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.reachline.task.CheckOptions;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.language.Sources;
 import org.reachline.language.diagnostic.ModelException;
+import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
 
 /** Checks on a cluster. Its jobs go on if this process ends first. */
@@ -29,7 +29,8 @@ final class ClusterChecks implements Checks {
         CompletableFuture<String> job = submitter.submit(model, Sources::collect);
         Ticket ticket = watcher.await(job);
         CompletableFuture<Result> result = ticket.result()
-                .exceptionally(failure -> unanswered(model, job.exceptionally(_ -> "").join(), Failures.unwrap(failure)));
+                .exceptionally(
+                        failure -> unanswered(model, job.exceptionally(_ -> "").join(), Failures.unwrap(failure)));
         return new Ticket(result, ticket.progress(), ticket.model());
     }
 

@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,10 @@ final class Connection {
 
     Path file() {
         checkArgument(isGiven(), "this command needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
-        checkArgument(!Files.isDirectory(Path.of(file)), "%s is a folder; --cluster takes a file, such as cluster.json", file);
+        checkArgument(
+                !Files.isDirectory(Path.of(file)),
+                "%s is a folder; --cluster takes a file, such as cluster.json",
+                file);
         return Path.of(file);
     }
 

@@ -1,23 +1,24 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import org.reachline.model.Model;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Progress;
-import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.export.GraphExport;
+import org.reachline.model.Model;
 import org.reachline.report.Printable;
 import org.reachline.report.TextReport;
 import org.reachline.report.Words;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Progress;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,10 +38,17 @@ final class ExportCommand implements Callable<Integer> {
     @Option(names = "--job", paramLabel = "ID", description = "Export the model of this job, instead of a file.")
     private @Nullable String job;
 
-    @Option(names = "--format", paramLabel = "aut|dot", description = "Default: dot for a FILE that ends in .dot or .gv, else aut.")
+    @Option(
+            names = "--format",
+            paramLabel = "aut|dot",
+            description = "Default: dot for a FILE that ends in .dot or .gv, else aut.")
     private GraphExport.@Nullable Format format;
 
-    @Option(names = {"-o", "--output"}, required = true, paramLabel = "FILE", description = "Appears only when it is complete.")
+    @Option(
+            names = {"-o", "--output"},
+            required = true,
+            paramLabel = "FILE",
+            description = "Appears only when it is complete.")
     private Path output;
 
     @Mixin
@@ -78,7 +86,8 @@ final class ExportCommand implements Callable<Integer> {
             }
             long edges = write(ticket.model().get(), complete, file);
             file.commit();
-            err.println(Printable.line("%s: %s, %s".formatted(output, Words.count(complete.states(), "state"), Words.count(edges, "edge"))));
+            err.println(Printable.line("%s: %s, %s"
+                    .formatted(output, Words.count(complete.states(), "state"), Words.count(edges, "edge"))));
             return ExitCode.CLEAN;
         }
     }
@@ -86,8 +95,10 @@ final class ExportCommand implements Callable<Integer> {
     private long write(Model checked, Result.Complete result, OutputFile file) throws IOException {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
         Limits limits = venue.limits();
-        GraphExport export = new GraphExport(checked, limits.threads(), new MemoryPool(limits.memoryBytes()), progress::set);
-        try (ProgressLine _ = new ProgressLine(spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {
+        GraphExport export =
+                new GraphExport(checked, limits.threads(), new MemoryPool(limits.memoryBytes()), progress::set);
+        try (ProgressLine _ = new ProgressLine(
+                spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {
             return export.write(result.states(), result.edges(), format(), file.stream());
         }
     }

@@ -8,13 +8,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
-import org.reachline.task.NoVerdictException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.report.Printable;
+import org.reachline.task.NoVerdictException;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -31,19 +30,32 @@ final class Failures {
 
     static int report(Throwable thrown, PrintWriter err) {
         Throwable failure = unwrap(thrown);
-        say(err, switch (failure) {
-            case NoSuchFileException e -> e.getFile() + ": no such file or folder";
-            case AccessDeniedException e -> e.getFile() + ": permission denied";
-            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
-            case OutOfMemoryError e -> "out of memory: " + e.getMessage();
-            case IllegalArgumentException _, ModelException _, UnknownJobException _, NoVerdictException _, RefusedException _, UnavailableException _, IOException _ -> String.valueOf(failure.getMessage());
-            default -> {
-                failure.printStackTrace(err);
-                yield "internal error: " + failure;
-            }
-        });
+        say(
+                err,
+                switch (failure) {
+                    case NoSuchFileException e -> e.getFile() + ": no such file or folder";
+                    case AccessDeniedException e -> e.getFile() + ": permission denied";
+                    case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+                    case OutOfMemoryError e -> "out of memory: " + e.getMessage();
+                    case IllegalArgumentException _,
+                            ModelException _,
+                            UnknownJobException _,
+                            NoVerdictException _,
+                            RefusedException _,
+                            UnavailableException _,
+                            IOException _ -> String.valueOf(failure.getMessage());
+                    default -> {
+                        failure.printStackTrace(err);
+                        yield "internal error: " + failure;
+                    }
+                });
         return switch (failure) {
-            case IllegalArgumentException _, ModelException _, UnknownJobException _, NoSuchFileException _, AccessDeniedException _, FileAlreadyExistsException _ -> ExitCode.BAD_INPUT;
+            case IllegalArgumentException _,
+                    ModelException _,
+                    UnknownJobException _,
+                    NoSuchFileException _,
+                    AccessDeniedException _,
+                    FileAlreadyExistsException _ -> ExitCode.BAD_INPUT;
             default -> ExitCode.NO_VERDICT;
         };
     }
@@ -54,7 +66,9 @@ final class Failures {
 
     /** Returns the exception that a future or a stream has wrapped. */
     static Throwable unwrap(Throwable failure) {
-        boolean wraps = failure instanceof CompletionException || failure instanceof ExecutionException || failure instanceof UncheckedIOException;
+        boolean wraps = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
         return wraps && failure.getCause() != null ? unwrap(failure.getCause()) : failure;
     }
 }

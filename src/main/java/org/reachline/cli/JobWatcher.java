@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.reachline.model.Model;
-import org.reachline.task.Progress;
 import java.util.concurrent.atomic.AtomicReference;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.language.ModelReader;
+import org.reachline.model.Model;
+import org.reachline.task.Progress;
 import org.reachline.web.ClusterClient;
 
 /** Follows any number of jobs on a cluster, which take turns on a few connections. Thread-safe. */
@@ -19,7 +19,8 @@ final class JobWatcher implements AutoCloseable {
     private static final Duration TURN = Duration.ofSeconds(1);
 
     private final ClusterClient client;
-    private final ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads =
+            Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
 
     JobWatcher(ClusterClient client) {
         this.client = client;

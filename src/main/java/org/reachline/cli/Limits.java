@@ -1,10 +1,11 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How much of the machine a local check or a node may use. */
@@ -12,14 +13,18 @@ final class Limits {
     private static final int MOST_THREADS = 1_024;
     private static final double DEFAULT_MEMORY_SHARE = 0.7;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Threads of a local check, or of each node. Default: from the machine's cores.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Threads of a local check, or of each node. Default: from the machine's cores.")
     private @Nullable Integer threads;
 
     @Option(
             names = "--memory",
             paramLabel = "SIZE",
             converter = SizeConverter.class,
-            description = "Memory for states, such as 4g, in a local check or on each node. Default: from the machine's memory.")
+            description =
+                    "Memory for states, such as 4g, in a local check or on each node. Default: from the machine's memory.")
     private @Nullable Long memoryBytes;
 
     int threads() {
@@ -27,7 +32,10 @@ final class Limits {
     }
 
     int threadsOr(int absent) {
-        checkArgument(threads == null || (threads > 0 && threads <= MOST_THREADS), "--threads must be from 1 to %s", MOST_THREADS);
+        checkArgument(
+                threads == null || (threads > 0 && threads <= MOST_THREADS),
+                "--threads must be from 1 to %s",
+                MOST_THREADS);
         return Objects.requireNonNullElse(threads, absent);
     }
 

@@ -1,13 +1,13 @@
 package org.reachline.cli;
 
+import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.function.Supplier;
-import org.reachline.task.CheckOptions;
-import com.google.common.base.Suppliers;
 import org.reachline.check.Job;
 import org.reachline.check.LocalChecker;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
 
 /** Checks on this machine. */
 record LocalChecks(LocalChecker checker, CheckOptions options) implements Checks {

@@ -1,9 +1,11 @@
 package org.reachline.cli;
 
-import java.nio.channels.Channels;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.reachline.store.DurableFiles;
-import java.io.OutputStream;
 
 /** A file that appears only when it is complete. A device or a pipe is written to directly. */
 final class OutputFile implements AutoCloseable {

@@ -1,17 +1,17 @@
 package org.reachline.cli;
 
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.reachline.task.Progress;
-import java.io.PrintWriter;
-import java.util.concurrent.ScheduledExecutorService;
 import org.reachline.check.Result;
 import org.reachline.report.Words;
+import org.reachline.task.Progress;
 
 /**
  * Shows on standard error how far the work has come: as one line that is redrawn on a terminal, and as a line every
@@ -22,7 +22,8 @@ final class ProgressLine implements AutoCloseable {
     private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
     private static final int RATE_SAMPLES = 6;
     private static final String ERASE = "\r\033[K";
-    private static final String WITHOUT_WRAPPING = "\033[?7l%s\033[?7h";
+    private static final String WRAPPING_OFF = "\033[?7l";
+    private static final String WRAPPING_ON = "\033[?7h";
 
     private final boolean terminal = Boolean.getBoolean("reachline.terminal");
     private final Duration period = terminal ? TERMINAL_PERIOD : LOG_PERIOD;
@@ -30,7 +31,8 @@ final class ProgressLine implements AutoCloseable {
     private final Supplier<Progress> progress;
     private final Supplier<String> remark;
     private final Deque<Long> recentStates = new ArrayDeque<>(List.of(0L));
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
     private boolean drawn;
 
     ProgressLine(PrintWriter err, Supplier<Progress> progress, Supplier<String> remark) {
@@ -45,8 +47,13 @@ final class ProgressLine implements AutoCloseable {
                 err,
                 () -> tickets.stream()
                         .map(ProgressLine::progressOf)
-                        .reduce(Progress.NONE, (sum, next) -> new Progress(sum.states() + next.states(), sum.frontier() + next.frontier())),
-                () -> tickets.stream().filter(ticket -> ticket.result().isDone()).count() + " of " + Words.count(tickets.size(), "revision") + " done");
+                        .reduce(
+                                Progress.NONE,
+                                (sum, next) ->
+                                        new Progress(sum.states() + next.states(), sum.frontier() + next.frontier())),
+                () -> tickets.stream()
+                                .filter(ticket -> ticket.result().isDone())
+                                .count() + " of " + Words.count(tickets.size(), "revision") + " done");
     }
 
     /** Prints where the line stood. It is drawn again below. */
@@ -66,7 +73,9 @@ final class ProgressLine implements AutoCloseable {
         if (!ticket.result().isDone()) {
             return last;
         }
-        long explored = ticket.result().exceptionally(_ -> null).join() instanceof Result.Complete complete ? complete.work().exploredStates() : 0;
+        long explored = ticket.result().exceptionally(_ -> null).join() instanceof Result.Complete complete
+                ? complete.work().exploredStates()
+                : 0;
         return new Progress(Math.max(explored, last.states()), 0);
     }
 
@@ -75,14 +84,19 @@ final class ProgressLine implements AutoCloseable {
             return;
         }
         Progress now = progress.get();
-        long rate = Math.max(0, now.states() - recentStates.getFirst()) * 1000 / (period.toMillis() * recentStates.size());
+        long rate =
+                Math.max(0, now.states() - recentStates.getFirst()) * 1000 / (period.toMillis() * recentStates.size());
         recentStates.addLast(now.states());
         if (recentStates.size() > RATE_SAMPLES) {
             recentStates.removeFirst();
         }
         String line = "%s, frontier %s, %s states/s, %s"
-                .formatted(Words.count(now.states(), "state"), Words.number(now.frontier()), Words.number(rate), remark.get());
-        err.print(terminal ? ERASE + WITHOUT_WRAPPING.formatted(line) : line + "\n");
+                .formatted(
+                        Words.count(now.states(), "state"),
+                        Words.number(now.frontier()),
+                        Words.number(rate),
+                        remark.get());
+        err.print(terminal ? ERASE + WRAPPING_OFF + line + WRAPPING_ON : line + "\n");
         err.flush();
         drawn = terminal;
     }

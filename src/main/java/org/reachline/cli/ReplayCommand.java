@@ -1,15 +1,15 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.reachline.model.Model;
-import java.io.InputStream;
-import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import org.reachline.check.Counterexample;
 import org.reachline.language.ModelReader;
+import org.reachline.model.Model;
 import org.reachline.report.Endings;
 import org.reachline.report.Json;
 import org.reachline.report.Markings;
@@ -21,7 +21,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "replay", description = "Fire a trace with the plain interpreter and show each state. Exits with 1 if the trace does not hold.")
+@Command(
+        name = "replay",
+        description =
+                "Fire a trace with the plain interpreter and show each state. Exits with 1 if the trace does not hold.")
 final class ReplayCommand implements Callable<Integer> {
     private static final int LIMIT_MEBIBYTES = 256;
 
@@ -55,7 +58,10 @@ final class ReplayCommand implements Callable<Integer> {
             checkArgument(content.read() < 0, "it is larger than %s MiB", LIMIT_MEBIBYTES);
             Counterexample claim = Json.read(json, Counterexample.class);
             checkArgument(
-                    claim.kind() != null && claim.configuration() != null && claim.trace() != null && !claim.trace().contains(null),
+                    claim.kind() != null
+                            && claim.configuration() != null
+                            && claim.trace() != null
+                            && !claim.trace().contains(null),
                     "it needs a kind, a configuration and a list of entries named trace");
             return claim;
         } catch (IllegalArgumentException e) {
@@ -65,7 +71,8 @@ final class ReplayCommand implements Callable<Integer> {
 
     private void show(Model model, Step step) {
         print("Step %s, time %s: %s".formatted(step.number(), step.time(), step.action()));
-        String configuration = model.configurations().get(step.after().configuration()).name();
+        String configuration =
+                model.configurations().get(step.after().configuration()).name();
         print("  " + configuration + ": " + String.join(" ", Markings.describe(model, step.after())));
     }
 

@@ -1,17 +1,17 @@
 package org.reachline.cli;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.Model;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import java.io.PrintWriter;
 import org.reachline.check.Result;
+import org.reachline.model.Model;
 import org.reachline.report.JUnitReport;
 import org.reachline.report.Json;
 import org.reachline.report.TextReport;
@@ -23,7 +23,10 @@ final class Reporting {
     @Option(names = "--json", description = "Print one JSON object a model, one a line, in the order given.")
     private boolean json;
 
-    @Option(names = "--traces", paramLabel = "DIR", description = "Also write each counterexample as a file that replay reads.")
+    @Option(
+            names = "--traces",
+            paramLabel = "DIR",
+            description = "Also write each counterexample as a file that replay reads.")
     private @Nullable Path traces;
 
     @Option(names = "--junit", paramLabel = "FILE", description = "Also write the results as JUnit XML.")
@@ -65,7 +68,9 @@ final class Reporting {
                 Supplier<Model> model = Suppliers.memoize(ticket.model()::get);
                 recorder.record(result, model);
                 PrintWriter stream = !json && result instanceof Result.Unanswered ? command.getErr() : command.getOut();
-                progress.print(stream, json ? Json.write(result) : TextReport.of(result, model) + (tickets.size() > 1 ? "\n" : ""));
+                progress.print(
+                        stream,
+                        json ? Json.write(result) : TextReport.of(result, model) + (tickets.size() > 1 ? "\n" : ""));
                 exitCodes.add(ExitCode.of(result));
             }
         }
@@ -73,11 +78,12 @@ final class Reporting {
     }
 
     private static String summary(Multiset<Integer> exitCodes) {
-        return "%s models: %s ok, %s with a deadlock or violation, %s invalid, %s without a verdict".formatted(
-                exitCodes.size(),
-                exitCodes.count(ExitCode.CLEAN),
-                exitCodes.count(ExitCode.FOUND),
-                exitCodes.count(ExitCode.BAD_INPUT),
-                exitCodes.count(ExitCode.NO_VERDICT));
+        return "%s models: %s ok, %s with a deadlock or violation, %s invalid, %s without a verdict"
+                .formatted(
+                        exitCodes.size(),
+                        exitCodes.count(ExitCode.CLEAN),
+                        exitCodes.count(ExitCode.FOUND),
+                        exitCodes.count(ExitCode.BAD_INPUT),
+                        exitCodes.count(ExitCode.NO_VERDICT));
     }
 }

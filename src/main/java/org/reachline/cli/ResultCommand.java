@@ -2,9 +2,9 @@ package org.reachline.cli;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.concurrent.Callable;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,8 +34,10 @@ final class ResultCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (ClusterClient client = connection.open();
                 JobWatcher watcher = new JobWatcher(client)) {
-            Function<String, Ticket> ask = job -> wait ? watcher.await(CompletableFuture.completedFuture(job)) : watcher.peek(job);
-            return reporting.report(spec.commandLine(), () -> jobs.stream().map(ask).toList());
+            Function<String, Ticket> ask =
+                    job -> wait ? watcher.await(CompletableFuture.completedFuture(job)) : watcher.peek(job);
+            return reporting.report(
+                    spec.commandLine(), () -> jobs.stream().map(ask).toList());
         }
     }
 }

@@ -1,8 +1,8 @@
 package org.reachline.cli;
 
-import java.util.Locale;
-import java.math.BigInteger;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
@@ -18,7 +18,9 @@ final class SizeConverter implements ITypeConverter<Long> {
         Matcher size = SIZE.matcher(text.toLowerCase(Locale.ROOT));
         if (size.matches()) {
             int power = size.group(2) == null ? 0 : "kmgt".indexOf(size.group(2)) + 1;
-            BigInteger bytes = new BigDecimal(size.group(1)).multiply(BigDecimal.TWO.pow(10 * power)).toBigInteger();
+            BigInteger bytes = new BigDecimal(size.group(1))
+                    .multiply(BigDecimal.TWO.pow(10 * power))
+                    .toBigInteger();
             if (bytes.bitLength() < Long.SIZE && bytes.longValue() >= SMALLEST_BYTES) {
                 return bytes.longValue();
             }

@@ -1,9 +1,10 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.util.List;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.concurrent.Callable;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
@@ -24,7 +25,10 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
-    @Option(names = "--jobs", paramLabel = "N", description = "How many of the newest jobs to list. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--jobs",
+            paramLabel = "N",
+            description = "How many of the newest jobs to list. Default: ${DEFAULT-VALUE}.")
     private int jobLimit = 20;
 
     @Mixin
@@ -38,7 +42,9 @@ final class StatusCommand implements Callable<Integer> {
         try (ClusterClient client = connection.open()) {
             ClusterStatus status = client.status();
             List<JobSummary> jobs = client.jobs(jobLimit);
-            spec.commandLine().getOut().println(json ? Json.write(new Overview(status, jobs)) : StatusReport.of(status, jobs));
+            spec.commandLine()
+                    .getOut()
+                    .println(json ? Json.write(new Overview(status, jobs)) : StatusReport.of(status, jobs));
         }
         return ExitCode.CLEAN;
     }

@@ -3,12 +3,12 @@ package org.reachline.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.reachline.task.CheckOptions;
-import java.util.concurrent.Callable;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,14 +35,16 @@ final class SubmitCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         try (ClusterClient client = connection.open();
                 Submitter submitter = new Submitter(client, options)) {
-            List<CompletableFuture<String>> jobs =
-                    models.stream().map(model -> submitter.submit(model, SubmitCommand::validSources)).toList();
+            List<CompletableFuture<String>> jobs = models.stream()
+                    .map(model -> submitter.submit(model, SubmitCommand::validSources))
+                    .toList();
             int exitCode = ExitCode.CLEAN;
             for (int index = 0; index < jobs.size(); index++) {
                 try {
                     spec.commandLine().getOut().println(jobs.get(index).join());
                 } catch (CompletionException e) {
-                    exitCode = Math.max(exitCode, Failures.report(e, spec.commandLine().getErr()));
+                    exitCode = Math.max(
+                            exitCode, Failures.report(e, spec.commandLine().getErr()));
                     Failures.say(spec.commandLine().getErr(), models.get(index) + " has no job");
                 }
             }

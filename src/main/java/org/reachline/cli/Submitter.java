@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import org.reachline.task.CheckOptions;
 import org.reachline.cluster.Submission;
 import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
@@ -18,7 +18,8 @@ final class Submitter implements AutoCloseable {
 
     private final ClusterClient client;
     private final CheckOptions options;
-    private final ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads =
+            Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
 
     Submitter(ClusterClient client, CheckOptions options) {
         this.client = client;
@@ -28,7 +29,8 @@ final class Submitter implements AutoCloseable {
     /** Completes with the job's id once the job is durable. */
     CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
         return CompletableFuture.supplyAsync(
-                () -> client.submit(new Submission(UUID.randomUUID().toString(), owner(), model.toString(), reader.apply(model), options)),
+                () -> client.submit(new Submission(
+                        UUID.randomUUID().toString(), owner(), model.toString(), reader.apply(model), options)),
                 threads);
     }
 

@@ -2,9 +2,9 @@ package org.reachline.cli;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.reachline.check.Result;
 import org.reachline.model.Model;
 import org.reachline.task.Progress;
-import org.reachline.check.Result;
 
 /**
  * One model on its way to a result. Thread-safe.

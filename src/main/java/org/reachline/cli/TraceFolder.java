@@ -1,11 +1,11 @@
 package org.reachline.cli;
 
 import com.google.common.base.Utf8;
-import java.util.Locale;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Result;

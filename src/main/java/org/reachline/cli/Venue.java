@@ -1,13 +1,14 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.reachline.task.CheckOptions;
 import org.reachline.check.LocalChecker;
+import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -22,7 +23,8 @@ final class Venue {
     @Option(
             names = "--data",
             paramLabel = "DIR",
-            description = "Without a cluster: where reusable results and checkpoints are kept. Default: ~/.cache/reachline.")
+            description =
+                    "Without a cluster: where reusable results and checkpoints are kept. Default: ~/.cache/reachline.")
     private @Nullable Path data;
 
     Connection connection() {
@@ -45,7 +47,9 @@ final class Venue {
 
     private static Path cacheFolder() {
         return variable("XDG_CACHE_HOME")
-                .orElseGet(() -> variable("HOME").orElse(Path.of(System.getProperty("user.home"))).resolve(".cache"))
+                .orElseGet(() -> variable("HOME")
+                        .orElse(Path.of(System.getProperty("user.home")))
+                        .resolve(".cache"))
                 .resolve("reachline");
     }
 

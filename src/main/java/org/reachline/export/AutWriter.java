@@ -1,8 +1,8 @@
 package org.reachline.export;
 
 import java.io.IOException;
-import org.reachline.model.State;
 import java.io.Writer;
+import org.reachline.model.State;
 import org.reachline.report.Printable;
 
 /** The Aldebaran format of CADP, mCRL2 and LTSmin. */

@@ -1,11 +1,11 @@
 package org.reachline.export;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import java.io.Writer;
 import org.reachline.report.Markings;
 import org.reachline.report.Printable;
 
@@ -19,7 +19,9 @@ record DotWriter(Model model, Writer out) implements GraphWriter {
     @Override
     public String describe(State state, boolean deadlock) {
         String label = Stream.concat(
-                        Stream.of(model.configurations().get(state.configuration()).name()),
+                        Stream.of(model.configurations()
+                                .get(state.configuration())
+                                .name()),
                         Markings.describe(model, state).stream())
                 .map(DotWriter::escape)
                 .collect(Collectors.joining("\\n"));

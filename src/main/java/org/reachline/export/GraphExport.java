@@ -1,7 +1,13 @@
 package org.reachline.export;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.math.BigInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +16,6 @@ import org.reachline.report.Words;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedWriter;
-import java.io.OutputStream;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 
 /** Streams the state graph of a checked model, and fails unless it has the very counts that the check reported. */
 public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
@@ -34,11 +34,13 @@ public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<
      *
      * @param edges is null if the check could not give them; they are then counted first
      */
-    public long write(BigInteger states, @Nullable BigInteger edges, Format format, OutputStream output) throws IOException {
+    public long write(BigInteger states, @Nullable BigInteger edges, Format format, OutputStream output)
+            throws IOException {
         if (states.compareTo(BigInteger.valueOf(MOST_STATES)) > 0) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.STATE_LIMIT,
-                    "the graph has " + Words.count(states, "state") + ", and export writes at most " + Words.number(MOST_STATES));
+                    "the graph has " + Words.count(states, "state") + ", and export writes at most "
+                            + Words.number(MOST_STATES));
         }
         int stateCount = states.intValueExact();
         long edgeCount = edges == null ? walk(stateCount, new AutWriter(Writer.nullWriter())) : edges.longValueExact();
@@ -58,7 +60,11 @@ public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<
     private long walk(int states, GraphWriter writer) throws IOException {
         try (StateNumbers numbers = new StateNumbers(states, memory)) {
             long edges = new GraphWalk(model, numbers, writer).run(threads, onProgress);
-            checkState(numbers.size() == states, "the graph has %s states, but its check reported %s", numbers.size(), states);
+            checkState(
+                    numbers.size() == states,
+                    "the graph has %s states, but its check reported %s",
+                    numbers.size(),
+                    states);
             return edges;
         }
     }

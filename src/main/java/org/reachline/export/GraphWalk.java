@@ -1,5 +1,6 @@
 package org.reachline.export;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,14 +14,12 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.task.Progress;
-import com.google.common.hash.Hashing;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 
 /**
  * Walks a whole state graph breadth first with the plain interpreter, holding its states and none of its edges. Blocks
@@ -63,8 +62,11 @@ final class GraphWalk {
             while (written < numbers.size()) {
                 while (blocks.size() < 2 * threads && handedOut < numbers.size()) {
                     int end = Math.min(numbers.size(), handedOut + BLOCK_STATES);
-                    List<byte[]> codes = IntStream.range(handedOut, end).mapToObj(numbers::code).toList();
-                    blocks.add(CompletableFuture.supplyAsync(() -> codes.stream().map(this::expand).toList(), pool));
+                    List<byte[]> codes = IntStream.range(handedOut, end)
+                            .mapToObj(numbers::code)
+                            .toList();
+                    blocks.add(CompletableFuture.supplyAsync(
+                            () -> codes.stream().map(this::expand).toList(), pool));
                     handedOut = end;
                 }
                 for (Expansion expansion : blocks.remove().join()) {
@@ -106,11 +108,16 @@ final class GraphWalk {
     }
 
     private String action(LabelKey key) {
-        List<Transition> transitions = model.configurations().get(key.configuration()).transitions();
+        List<Transition> transitions =
+                model.configurations().get(key.configuration()).transitions();
         return switch (key.move()) {
             case Move.Fire fire ->
-                fire.transitions().stream().map(index -> transitions.get(index).name()).sorted().collect(Collectors.joining(" ", "fire ", ""));
-            case Move.Reconfigure change -> "switch " + model.switches().get(change.switchIndex()).name();
+                fire.transitions().stream()
+                        .map(index -> transitions.get(index).name())
+                        .sorted()
+                        .collect(Collectors.joining(" ", "fire ", ""));
+            case Move.Reconfigure change ->
+                "switch " + model.switches().get(change.switchIndex()).name();
         };
     }
 

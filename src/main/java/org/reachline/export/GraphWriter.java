@@ -2,7 +2,6 @@ package org.reachline.export;
 
 import java.io.IOException;
 import org.reachline.model.State;
-import java.io.Writer;
 
 /** Writes a graph in one file format. States come in the order of their numbers, each followed by its edges. */
 interface GraphWriter {

@@ -3,6 +3,7 @@ package org.reachline.export;
 import java.util.BitSet;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+
 /**
  * Packs states into short byte strings, without knowing any bounds. Equal states, and only those, have equal bytes.
  * Thread-safe.
@@ -31,7 +32,8 @@ final class StateCodec {
     State unpack(byte[] code) {
         Bits bits = new Bits(BitSet.valueOf(code));
         int configuration = (int) bits.read();
-        int[] marking = new int[model.configurations().get(configuration).places().size()];
+        int[] marking =
+                new int[model.configurations().get(configuration).places().size()];
         long[] clocks = new long[marking.length];
         for (int place = 0; place < marking.length; place++) {
             marking[place] = (int) bits.read();

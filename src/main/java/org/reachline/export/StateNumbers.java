@@ -1,10 +1,12 @@
 package org.reachline.export;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.task.MemoryPool;
+
 /** Numbers packed states from 0, in the order they are first seen. One thread uses it at a time. */
 final class StateNumbers implements AutoCloseable {
     private static final int PAGE_BITS = 16;
@@ -33,7 +35,7 @@ final class StateNumbers implements AutoCloseable {
 
     /** Returns the number of a state, a new one if it was not seen before. */
     int number(byte[] code, int hash) {
-        int slot = (int) (Integer.toUnsignedLong(hash) * slots.length >>> Integer.SIZE);
+        int slot = (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE);
         for (; slots[slot] != 0; slot = slot + 1 == slots.length ? 0 : slot + 1) {
             int number = (int) slots[slot] - 1;
             if ((int) (slots[slot] >>> Integer.SIZE) == hash && pageOf(number).holds(number % PAGE_STATES, code)) {

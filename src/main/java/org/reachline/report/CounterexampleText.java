@@ -2,8 +2,8 @@ package org.reachline.report;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.reachline.model.Model;
 import org.reachline.check.Counterexample;
+import org.reachline.model.Model;
 
 /** Tells a counterexample step by step. Of a long one it tells the start and the end. */
 final class CounterexampleText {
@@ -14,9 +14,14 @@ final class CounterexampleText {
     private CounterexampleText() {}
 
     static String heading(Counterexample counterexample) {
-        long time = counterexample.trace().stream().mapToLong(Counterexample.Entry::delay).sum();
-        return "%s, after %s, at time %s".formatted(
-                Endings.title(counterexample), Words.count(counterexample.trace().size(), "step"), Words.number(time));
+        long time = counterexample.trace().stream()
+                .mapToLong(Counterexample.Entry::delay)
+                .sum();
+        return "%s, after %s, at time %s"
+                .formatted(
+                        Endings.title(counterexample),
+                        Words.count(counterexample.trace().size(), "step"),
+                        Words.number(time));
     }
 
     static List<String> lines(Model model, Counterexample counterexample) {
@@ -26,11 +31,16 @@ final class CounterexampleText {
             if (step.number() > resumeAt || step.number() <= FIRST_STEPS) {
                 addRow(table, model, step);
             } else if (step.number() == resumeAt) {
-                table.add("...", "", Words.count(resumeAt - FIRST_STEPS, "step") + " left out", "--traces writes them all");
+                table.add(
+                        "...",
+                        "",
+                        Words.count(resumeAt - FIRST_STEPS, "step") + " left out",
+                        "--traces writes them all");
             }
         });
         List<String> lines = new ArrayList<>(table.lines());
-        List<String> reasons = end.fault() == null ? Endings.explain(model, counterexample, end.state()) : List.of(end.fault());
+        List<String> reasons =
+                end.fault() == null ? Endings.explain(model, counterexample, end.state()) : List.of(end.fault());
         lines.add("In the last state:");
         reasons.stream().limit(MOST_REASONS).forEach(reason -> lines.add("  " + reason));
         if (reasons.size() > MOST_REASONS) {
@@ -40,11 +50,12 @@ final class CounterexampleText {
     }
 
     private static void addRow(Table table, Model model, Step step) {
-        List<String> changes = step.changes(model).stream().map(Markings::describe).toList();
+        List<String> changes =
+                step.changes(model).stream().map(Markings::describe).toList();
         table.add(
                 Words.number(step.number()),
                 Words.number(step.time()),
                 step.action(),
-                step.number() == 0 ? Words.some(changes) : String.join(" ", changes));
+                step.number() == 0 ? Words.some(Markings.describe(model, step.after())) : String.join(" ", changes));
     }
 }

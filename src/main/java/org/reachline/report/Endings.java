@@ -3,11 +3,11 @@ package org.reachline.report;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.check.Counterexample;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import org.reachline.check.Counterexample;
 import org.reachline.warning.Waiting;
 
 /** Says what is wrong with the last state of a counterexample. */
@@ -18,7 +18,8 @@ public final class Endings {
     public static String title(Counterexample counterexample) {
         return switch (counterexample.kind()) {
             case DEADLOCK -> "Deadlock in " + counterexample.configuration();
-            case INVARIANT -> "Invariant " + counterexample.invariant() + " violated in " + counterexample.configuration();
+            case INVARIANT ->
+                "Invariant " + counterexample.invariant() + " violated in " + counterexample.configuration();
         };
     }
 
@@ -27,13 +28,15 @@ public final class Endings {
         return switch (counterexample.kind()) {
             case DEADLOCK ->
                 Waiting.at(model, end).stream()
-                        .flatMap(waiting -> waiting.reasons().stream().map(reason -> waiting.instance() + ": " + reason))
+                        .flatMap(
+                                waiting -> waiting.reasons().stream().map(reason -> waiting.instance() + ": " + reason))
                         .toList();
             case INVARIANT -> {
                 Configuration configuration = model.configurations().get(end.configuration());
                 yield configuration.invariants().stream()
                         .filter(invariant -> invariant.name().equals(counterexample.invariant()))
-                        .map(invariant -> invariant.location() + ": false" + tokens(invariant.formula(), configuration, end))
+                        .map(invariant ->
+                                invariant.location() + ": false" + tokens(invariant.formula(), configuration, end))
                         .toList();
             }
         };

@@ -1,18 +1,19 @@
 package org.reachline.report;
 
-import java.util.Locale;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.reachline.model.Model;
 import com.ctc.wstx.stax.WstxOutputFactory;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
+import org.reachline.model.Model;
+import org.reachline.warning.Warning;
 
 /**
  * Results as JUnit XML: a suite for each model and a case for each configuration. A finding is a failure, and a model
@@ -42,11 +43,16 @@ public final class JUnitReport {
                         new Suite(
                                 result.model(),
                                 complete.work().seconds(),
-                                complete.configurations().stream().map(row -> caseOf(row, model)).toList(),
-                                complete.warnings());
+                                complete.configurations().stream()
+                                        .map(row -> caseOf(row, model))
+                                        .toList(),
+                                complete.warnings().stream()
+                                        .map(Warning::toString)
+                                        .toList());
                     case Result.Stopped stopped -> {
                         Counterexample found = stopped.counterexample();
-                        Case only = new Case(found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), model));
+                        Case only = new Case(
+                                found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), model));
                         yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
                     }
                     case Result.Pending _ -> withoutVerdict(result, "no verdict yet");
@@ -60,7 +66,9 @@ public final class JUnitReport {
             XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(bytes, "UTF-8");
             xml.writeStartDocument("UTF-8", "1.0");
             start(xml, "testsuites", "reachline");
-            writeCounts(xml, suites.stream().flatMap(suite -> suite.cases().stream()).toList());
+            writeCounts(
+                    xml,
+                    suites.stream().flatMap(suite -> suite.cases().stream()).toList());
             for (Suite suite : suites) {
                 write(xml, suite);
             }
@@ -85,7 +93,8 @@ public final class JUnitReport {
 
     private static String tell(List<Counterexample> counterexamples, Supplier<Model> model) {
         return counterexamples.stream()
-                .map(found -> CounterexampleText.heading(found) + ":\n" + String.join("\n", CounterexampleText.lines(model.get(), found)))
+                .map(found -> CounterexampleText.heading(found) + ":\n"
+                        + String.join("\n", CounterexampleText.lines(model.get(), found)))
                 .collect(Collectors.joining("\n\n"));
     }
 

@@ -1,12 +1,13 @@
 package org.reachline.report;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** The JSON that users and their scripts read and write. Unknown fields are ignored, so that versions can mix. */
 public final class Json {
@@ -36,7 +37,10 @@ public final class Json {
             return value;
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(
-                    e.getCause() instanceof IllegalArgumentException cause ? cause.getMessage() : e.getOriginalMessage(), e);
+                    e.getCause() instanceof IllegalArgumentException cause
+                            ? cause.getMessage()
+                            : e.getOriginalMessage(),
+                    e);
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

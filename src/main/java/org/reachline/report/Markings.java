@@ -5,6 +5,7 @@ import java.util.List;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.State;
+
 /** Writes states for people. */
 public final class Markings {
     private Markings() {}

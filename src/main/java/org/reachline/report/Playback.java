@@ -6,14 +6,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Counterexample;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.check.Counterexample;
-import org.reachline.interpreter.Interpreter;
 
 /** Fires counterexamples by their names with the plain interpreter. One thread uses it at a time. */
 public final class Playback {
@@ -44,7 +44,9 @@ public final class Playback {
             Optional<State> next = move(entry, state).flatMap(move -> interpreter.follow(state, move));
             step = new Step(step.number() + 1, step.time() + entry.delay(), entry, state, next.orElse(state));
             if (next.isEmpty()) {
-                return new End(state, "entry %s is not an edge: wait %s, %s".formatted(step.number(), entry.delay(), step.action()));
+                return new End(
+                        state,
+                        "entry %s is not an edge: wait %s, %s".formatted(step.number(), entry.delay(), step.action()));
             }
             viewer.accept(step);
         }
@@ -58,11 +60,14 @@ public final class Playback {
         }
         Map<String, Integer> indexes = transitionIndexes.computeIfAbsent(
                 state.configuration(),
-                _ -> indexes(configuration(state).transitions().stream().map(Transition::name).toList()));
+                _ -> indexes(configuration(state).transitions().stream()
+                        .map(Transition::name)
+                        .toList()));
         if (entry.switchName() != null || !indexes.keySet().containsAll(entry.fire())) {
             return Optional.empty();
         }
-        return Optional.of(new Move.Fire(entry.delay(), entry.fire().stream().map(indexes::get).sorted().toList()));
+        return Optional.of(new Move.Fire(
+                entry.delay(), entry.fire().stream().map(indexes::get).sorted().toList()));
     }
 
     private @Nullable String disproof(Counterexample claim, State end) {
@@ -74,7 +79,11 @@ public final class Playback {
             case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";
             case INVARIANT ->
                 interpreter.violated(end).stream()
-                                .anyMatch(index -> configuration.invariants().get(index).name().equals(claim.invariant()))
+                                .anyMatch(index -> configuration
+                                        .invariants()
+                                        .get(index)
+                                        .name()
+                                        .equals(claim.invariant()))
                         ? null
                         : "the last state does not violate an invariant named " + claim.invariant();
         };

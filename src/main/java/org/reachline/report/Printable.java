@@ -1,12 +1,10 @@
 package org.reachline.report;
 
-
 import com.google.common.base.CharMatcher;
 
 /** Keeps users' text from acting on a terminal or breaking an XML file. */
 public final class Printable {
-    private static final CharMatcher UNSAFE =
-            CharMatcher.javaIsoControl().or(CharMatcher.inRange('\uFFFE', '\uFFFF'));
+    private static final CharMatcher UNSAFE = CharMatcher.javaIsoControl().or(CharMatcher.inRange('\uFFFE', '\uFFFF'));
 
     private Printable() {}
 

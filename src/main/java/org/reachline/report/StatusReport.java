@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.reachline.transport.Peer;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
+import org.reachline.transport.Peer;
 
 /** A cluster's nodes, queue and newest jobs, for a person. */
 public final class StatusReport {
@@ -17,12 +17,14 @@ public final class StatusReport {
         List<String> lines = new ArrayList<>(nodes(status));
         ClusterStatus.Backlog backlog = status.backlog();
         lines.add("");
-        lines.add("Jobs:  %s running, %s queued, %s ended".formatted(backlog.runningJobs(), backlog.queuedJobs(), backlog.endedJobs()));
-        lines.add("Tasks: %s running, %s queued; %s stored, frontier %s".formatted(
-                backlog.runningTasks(),
-                backlog.queuedTasks(),
-                Words.count(status.progress().states(), "state"),
-                Words.number(status.progress().frontier())));
+        lines.add("Jobs:  %s running, %s queued, %s ended"
+                .formatted(backlog.runningJobs(), backlog.queuedJobs(), backlog.endedJobs()));
+        lines.add("Tasks: %s running, %s queued; %s stored, frontier %s"
+                .formatted(
+                        backlog.runningTasks(),
+                        backlog.queuedTasks(),
+                        Words.count(status.progress().states(), "state"),
+                        Words.number(status.progress().frontier())));
         if (!jobs.isEmpty()) {
             lines.add("");
             lines.addAll(jobs(jobs));
@@ -31,7 +33,8 @@ public final class StatusReport {
     }
 
     private static List<String> nodes(ClusterStatus status) {
-        Table table = new Table("Node", "Machine", "Address", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
+        Table table =
+                new Table("Node", "Machine", "Address", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
         Set<String> silent = new TreeSet<>(status.catalog());
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             Peer peer = node.peer();
@@ -52,13 +55,20 @@ public final class StatusReport {
     private static List<String> jobs(List<JobSummary> jobs) {
         Table table = new Table("Job", "Model", "Owner", "Status", ">States");
         for (JobSummary job : jobs) {
-            long failing = job.verdicts().stream().filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty()).count();
+            long failing = job.verdicts().stream()
+                    .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
+                    .count();
             BigInteger states = job.verdicts().stream()
                     .map(JobSummary.Verdict::states)
                     .reduce(BigInteger::add)
                     .orElse(BigInteger.valueOf(job.progress().states()));
             String verdict = failing == 0 ? ", ok" : ", FINDINGS in " + Words.count(failing, "configuration");
-            table.add(job.job(), job.model(), job.owner(), job.status().word() + (job.verdicts().isEmpty() ? "" : verdict), Words.number(states));
+            table.add(
+                    job.job(),
+                    job.model(),
+                    job.owner(),
+                    job.status().word() + (job.verdicts().isEmpty() ? "" : verdict),
+                    Words.number(states));
         }
         return table.lines();
     }

@@ -5,10 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.State;
-import org.reachline.check.Counterexample;
 
 /**
  * A state on a counterexample's path, and how it was reached.
@@ -16,7 +16,12 @@ import org.reachline.check.Counterexample;
  * @param number is 0 for the initial state, which has neither an entry nor a state before it
  * @param time is the sum of the waits so far
  */
-public record Step(int number, long time, Counterexample.@Nullable Entry entry, @Nullable State before, State after) {
+public record Step(
+        int number,
+        long time,
+        Counterexample.@Nullable Entry entry,
+        @Nullable State before,
+        State after) {
     /** A place whose tokens differ after a step. */
     public record Change(String place, int before, int after) {}
 

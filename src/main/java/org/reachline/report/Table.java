@@ -1,10 +1,12 @@
 package org.reachline.report;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+
 /** Lays out rows of text in columns. */
 public final class Table {
     /** A cell wider than this sticks out, instead of widening its column. */
@@ -26,11 +28,13 @@ public final class Table {
 
     public List<String> lines() {
         int[] widths = new int[headings.size()];
-        Arrays.setAll(widths, column -> rows.stream()
-                .mapToInt(row -> row.get(column).length())
-                .filter(width -> width <= WIDEST_COLUMN)
-                .max()
-                .orElse(0));
+        Arrays.setAll(
+                widths,
+                column -> rows.stream()
+                        .mapToInt(row -> row.get(column).length())
+                        .filter(width -> width <= WIDEST_COLUMN)
+                        .max()
+                        .orElse(0));
         return rows.stream().map(row -> line(row, widths)).toList();
     }
 
@@ -39,7 +43,8 @@ public final class Table {
         for (int column = 0; column < widths.length; column++) {
             String cell = row.get(column);
             String padding = " ".repeat(Math.max(0, widths[column] - cell.length()));
-            line.append(headings.get(column).startsWith(">") ? padding + cell : cell + padding).append("  ");
+            line.append(headings.get(column).startsWith(">") ? padding + cell : cell + padding)
+                    .append("  ");
         }
         return line.toString().stripTrailing();
     }

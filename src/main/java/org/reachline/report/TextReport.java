@@ -1,17 +1,18 @@
 package org.reachline.report;
 
-import java.util.Locale;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.reachline.model.Model;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.JobWork;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
+import org.reachline.model.Model;
+import org.reachline.warning.Warning;
 
 /** One model's result for a person: the verdict, a table of configurations, counterexamples and warnings. */
 public final class TextReport {
@@ -35,8 +36,11 @@ public final class TextReport {
                 report.addCounterexamples(List.of(stopped.counterexample()));
             }
             case Result.Pending pending ->
-                report.lines.add("%s: %s, %s so far".formatted(
-                        pending.model(), pending.status().word(), Words.count(pending.progress().states(), "state")));
+                report.lines.add("%s: %s, %s so far"
+                        .formatted(
+                                pending.model(),
+                                pending.status().word(),
+                                Words.count(pending.progress().states(), "state")));
             case Result.Unanswered unanswered -> report.addUnanswered(unanswered);
         }
         return report.lines.stream().map(Printable::line).collect(Collectors.joining("\n"));
@@ -44,7 +48,9 @@ public final class TextReport {
 
     private void addUnanswered(Result.Unanswered result) {
         // A cause that starts with its file and line stands as it is, so that editors can jump to it.
-        String prefix = result.error().startsWith(result.model() + ":") ? "" : result.model() + ": " + result.status().word() + ": ";
+        String prefix = result.error().startsWith(result.model() + ":")
+                ? ""
+                : result.model() + ": " + result.status().word() + ": ";
         (prefix + result.error()).lines().forEach(lines::add);
     }
 
@@ -69,7 +75,8 @@ public final class TextReport {
 
     private void addCounterexamples(List<Counterexample> counterexamples) {
         List<Counterexample> shortestFirst = counterexamples.stream()
-                .sorted(Comparator.comparingInt(counterexample -> counterexample.trace().size()))
+                .sorted(Comparator.comparingInt(
+                        counterexample -> counterexample.trace().size()))
                 .toList();
         shortestFirst.stream().limit(TOLD_COUNTEREXAMPLES).forEach(counterexample -> {
             lines.add("");
@@ -83,7 +90,7 @@ public final class TextReport {
         }
     }
 
-    private void addWarnings(List<String> warnings) {
+    private void addWarnings(List<Warning> warnings) {
         if (!warnings.isEmpty()) {
             lines.add("");
             lines.add("  Warnings:");
@@ -95,7 +102,9 @@ public final class TextReport {
     }
 
     private static String work(JobWork work) {
-        String resumed = work.resumedStates() == 0 ? "" : ", " + Words.count(work.resumedStates(), "state") + " from a checkpoint";
+        String resumed = work.resumedStates() == 0
+                ? ""
+                : ", " + Words.count(work.resumedStates(), "state") + " from a checkpoint";
         return String.format(Locale.ROOT, "%.2f s%s", work.seconds(), resumed);
     }
 

@@ -5,9 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.reachline.check.Counterexample;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
-import org.reachline.check.Counterexample;
 
 /**
  * A counterexample sorted by module, for the web page to step through.
@@ -27,21 +27,29 @@ public record Timeline(String title, List<Moment> moments, List<String> ending) 
         List<Moment> moments = new ArrayList<>();
         Playback.End end = new Playback(model).play(counterexample, step -> moments.add(moment(model, owners, step)));
         return new Timeline(
-                CounterexampleText.heading(counterexample), moments, Endings.explain(model, counterexample, end.state()));
+                CounterexampleText.heading(counterexample),
+                moments,
+                Endings.explain(model, counterexample, end.state()));
     }
 
     private static Moment moment(Model model, Owners owners, Step step) {
         Map<String, Activity> modules = new LinkedHashMap<>();
-        Function<Owners.Name, Activity> activity =
-                name -> modules.computeIfAbsent(name.module(), _ -> new Activity(new ArrayList<>(), new LinkedHashMap<>()));
+        Function<Owners.Name, Activity> activity = name ->
+                modules.computeIfAbsent(name.module(), _ -> new Activity(new ArrayList<>(), new LinkedHashMap<>()));
         for (Step.Change change : step.changes(model)) {
             Owners.Name name = owners.split(change.place());
             activity.apply(name).tokens().put(name.local(), change.after());
         }
         if (step.entry() != null && step.entry().fire() != null) {
-            step.entry().fire().stream().map(owners::split).forEach(name -> activity.apply(name).fired().add(name.local()));
+            step.entry().fire().stream()
+                    .map(owners::split)
+                    .forEach(name -> activity.apply(name).fired().add(name.local()));
         }
-        return new Moment(step.time(), model.configurations().get(step.after().configuration()).name(), step.action(), modules);
+        return new Moment(
+                step.time(),
+                model.configurations().get(step.after().configuration()).name(),
+                step.action(),
+                modules);
     }
 
     /** Splits full names. A PNML net is one module without a path, and its names may hold dots. */

@@ -3,8 +3,8 @@ package org.reachline.report;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.check.ConfigurationResult;
-import org.reachline.check.Result;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Result;
 
 /** Puts what was found into a few words. */
 public final class Verdicts {
@@ -34,7 +34,9 @@ public final class Verdicts {
     }
 
     static String of(Result.Complete result) {
-        long deadlocks = result.configurations().stream().filter(ConfigurationResult::deadlock).count();
+        long deadlocks = result.configurations().stream()
+                .filter(ConfigurationResult::deadlock)
+                .count();
         long violations = result.configurations().stream()
                 .filter(configuration -> !configuration.violated().isEmpty())
                 .count();

@@ -1,8 +1,8 @@
 package org.reachline.report;
 
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The wording of numbers and lists that all reports share. */
 public final class Words {

@@ -1,21 +1,19 @@
 package org.reachline.web;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.primitives.Ints;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
 import org.reachline.cluster.JobService;
@@ -28,6 +26,8 @@ import org.reachline.language.Sources;
 import org.reachline.report.Json;
 import org.reachline.report.Timeline;
 import org.reachline.report.Verdicts;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Maps each request of the API to the job service, and each failure to a status. Thread-safe. */
 final class ApiRoutes {
@@ -48,16 +48,26 @@ final class ApiRoutes {
 
     void addTo(RoutesConfig routes) {
         routes.post(ROOT + "/jobs", context -> reply(context.status(HttpStatus.CREATED), submit(context)));
-        routes.get(ROOT + "/jobs", context -> reply(context, new Replies.Jobs(jobs.jobs(number(context, "limit", DEFAULT_JOBS, MOST_JOBS)).join())));
+        routes.get(
+                ROOT + "/jobs",
+                context -> reply(
+                        context,
+                        new Replies.Jobs(jobs.jobs(number(context, "limit", DEFAULT_JOBS, MOST_JOBS))
+                                .join())));
         routes.get(ROOT + "/jobs/{job}", context -> {
             Duration wait = Duration.ofSeconds(number(context, "wait", 0, LONGEST_WAIT_SECONDS));
             reply(context, jobs.result(job(context), wait).join());
         });
-        routes.post(ROOT + "/jobs/{job}/cancel", context -> reply(context, jobs.cancel(job(context)).join()));
+        routes.post(
+                ROOT + "/jobs/{job}/cancel",
+                context -> reply(context, jobs.cancel(job(context)).join()));
         routes.get(ROOT + "/jobs/{job}/sources", context -> reply(context, sources(context)));
         routes.get(ROOT + "/jobs/{job}/timeline", context -> reply(context, timeline(context)));
         routes.get(ROOT + "/status", context -> reply(context, jobs.status().join()));
-        routes.get("/metrics", context -> context.contentType("text/plain; version=0.0.4; charset=utf-8").result(jobs.metrics().join()));
+        routes.get(
+                "/metrics",
+                context -> context.contentType("text/plain; version=0.0.4; charset=utf-8")
+                        .result(jobs.metrics().join()));
         routes.exception(HttpResponseException.class, ApiRoutes::fail);
         routes.exception(Exception.class, ApiRoutes::fail);
     }
@@ -82,7 +92,8 @@ final class ApiRoutes {
     }
 
     private Timeline timeline(Context context) {
-        List<Counterexample> found = Verdicts.counterexamples(jobs.result(job(context), Duration.ZERO).join());
+        List<Counterexample> found = Verdicts.counterexamples(
+                jobs.result(job(context), Duration.ZERO).join());
         int index = number(context, "counterexample", 0, Integer.MAX_VALUE);
         if (index >= found.size()) {
             throw new NotFoundResponse("the job has no such counterexample");
@@ -123,7 +134,8 @@ final class ApiRoutes {
     }
 
     private static void fail(Exception failure, Context context) {
-        Throwable cause = failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         int status = switch (cause) {
             case HttpResponseException response -> response.getStatus();
             case IllegalArgumentException _ -> HttpStatus.BAD_REQUEST.getCode();

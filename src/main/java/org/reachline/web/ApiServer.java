@@ -1,15 +1,14 @@
 package org.reachline.web;
 
 import com.google.common.base.Throwables;
-import java.io.IOException;
-import java.util.List;
-import org.reachline.transport.Credentials;
 import com.google.common.io.Resources;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
 import io.javalin.util.JavalinException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -20,6 +19,7 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.reachline.cluster.JobService;
+import org.reachline.transport.Credentials;
 
 /** Serves the API, the metrics and the web page, all behind the cluster's secret. Each request has a virtual thread. */
 public final class ApiServer implements AutoCloseable {
@@ -44,8 +44,10 @@ public final class ApiServer implements AutoCloseable {
         try {
             server.start();
         } catch (JavalinException e) {
-            throw new IOException("cannot serve HTTP on " + listen.getHostString() + ":" + listen.getPort() + ": "
-                    + Throwables.getRootCause(e).getMessage(), e);
+            throw new IOException(
+                    "cannot serve HTTP on " + listen.getHostString() + ":" + listen.getPort() + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
         }
     }
 
@@ -59,7 +61,8 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /** Beyond loopback the port speaks TLS. It still takes plain requests, so that the gate can admit local ones. */
-    private static ServerConnector connector(Server jetty, HttpConfiguration http, Credentials credentials, InetSocketAddress listen) {
+    private static ServerConnector connector(
+            Server jetty, HttpConfiguration http, Credentials credentials, InetSocketAddress listen) {
         http.setSendServerVersion(false);
         ServerConnector connector = new ServerConnector(jetty, 0, 1, new HttpConnectionFactory(http));
         if (!listen.getAddress().isLoopbackAddress()) {
@@ -67,7 +70,8 @@ public final class ApiServer implements AutoCloseable {
             tls.setSslContext(credentials.serverContext());
             // All nodes share one certificate, which clients pin instead of matching a host name.
             http.addCustomizer(new SecureRequestCustomizer(false));
-            connector.addFirstConnectionFactory(new DetectorConnectionFactory(new SslConnectionFactory(tls, "HTTP/1.1")));
+            connector.addFirstConnectionFactory(
+                    new DetectorConnectionFactory(new SslConnectionFactory(tls, "HTTP/1.1")));
         }
         connector.setHost(listen.getAddress().getHostAddress());
         connector.setPort(listen.getPort());
@@ -84,7 +88,9 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static void addFile(RoutesConfig routes, String path, String file, String type) {
-        routes.get(path, context -> context.contentType(type + "; charset=utf-8")
-                .result(Resources.toByteArray(Resources.getResource(ApiServer.class, file))));
+        routes.get(
+                path,
+                context -> context.contentType(type + "; charset=utf-8")
+                        .result(Resources.toByteArray(Resources.getResource(ApiServer.class, file))));
     }
 }

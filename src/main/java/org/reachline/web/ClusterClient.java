@@ -1,16 +1,14 @@
 package org.reachline.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.transport.Peer;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.net.UrlEscapers;
-import io.javalin.http.HttpStatus;
-import java.net.URI;
-import java.net.http.HttpResponse;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
@@ -21,6 +19,7 @@ import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
+import org.reachline.transport.Peer;
 
 /**
  * Calls a cluster's API, on whichever catalog member answers. Thread-safe; calls block.
@@ -50,7 +49,8 @@ public final class ClusterClient implements AutoCloseable {
         if (body.length > JobRequest.LIMIT_BYTES) {
             throw new RefusedException(JobRequest.TOO_LARGE);
         }
-        return read(members.send(ApiRoutes.ROOT + "/jobs", body, Duration.ZERO), Replies.Accepted.class).job();
+        return read(members.send(ApiRoutes.ROOT + "/jobs", body, Duration.ZERO), Replies.Accepted.class)
+                .job();
     }
 
     /** Waits for a job to end, for at most these whole seconds. */
@@ -68,7 +68,8 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Lists the newest jobs, newest first. */
     public List<JobSummary> jobs(int limit) {
-        return read(members.send(ApiRoutes.ROOT + "/jobs?limit=" + limit, null, Duration.ZERO), Replies.Jobs.class).jobs();
+        return read(members.send(ApiRoutes.ROOT + "/jobs?limit=" + limit, null, Duration.ZERO), Replies.Jobs.class)
+                .jobs();
     }
 
     public ClusterStatus status() {

@@ -1,16 +1,10 @@
 package org.reachline.web;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
-import org.reachline.transport.Peer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -18,10 +12,17 @@ import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.UnavailableException;
-import org.reachline.report.Json;
+import org.reachline.transport.Peer;
 
 /**
  * Repeats a request on one catalog member after another until one serves it, so every request must be safe to repeat.
@@ -86,11 +87,14 @@ final class Failover implements AutoCloseable {
                     timeouts[index]++;
                     causes.put(member.name(), "no answer");
                 } catch (IOException e) {
-                    causes.put(member.name(), e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
+                    causes.put(
+                            member.name(),
+                            e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
                 }
             }
             if (patience.isExhausted(startNanos)) {
-                throw new UnavailableException("the cluster is unreachable: " + Joiner.on("; ").withKeyValueSeparator(": ").join(causes));
+                throw new UnavailableException("the cluster is unreachable: "
+                        + Joiner.on("; ").withKeyValueSeparator(": ").join(causes));
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
@@ -109,9 +113,10 @@ final class Failover implements AutoCloseable {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         // The client's own timeout would not cover a member that pauses in the middle of its reply.
-        CompletableFuture<HttpResponse<byte[]>> exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        CompletableFuture<HttpResponse<byte[]>> exchange =
+                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         try {
-            HttpResponse<byte[]> response = Uninterruptibles.getUninterruptibly(exchange, timeout);
+            HttpResponse<byte[]> response = requireNonNull(Uninterruptibles.getUninterruptibly(exchange, timeout));
             if (response.statusCode() == UNAVAILABLE) {
                 patience.heard();
                 throw new IOException(Replies.Problem.in(response));

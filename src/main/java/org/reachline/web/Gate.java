@@ -1,7 +1,5 @@
 package org.reachline.web;
 
-import java.util.Objects;
-import org.reachline.transport.Credentials;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
@@ -11,6 +9,8 @@ import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Objects;
+import org.reachline.transport.Credentials;
 
 /**
  * Admits only requests that carry the cluster's secret, over TLS unless they come from loopback.
@@ -32,11 +32,13 @@ final class Gate implements Handler {
         context.header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
         context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
         context.header(Header.CACHE_CONTROL, "no-store");
-        if (!context.req().isSecure() && !InetAddress.getByName(context.req().getRemoteAddr()).isLoopbackAddress()) {
+        if (!context.req().isSecure()
+                && !InetAddress.getByName(context.req().getRemoteAddr()).isLoopbackAddress()) {
             throw new ForbiddenResponse("use HTTPS");
         }
         if (!credentials.accepts(presentedSecret(context))) {
-            context.header(Header.WWW_AUTHENTICATE, "Basic realm=\"Reachline: any user, the cluster's secret as password\"");
+            context.header(
+                    Header.WWW_AUTHENTICATE, "Basic realm=\"Reachline: any user, the cluster's secret as password\"");
             throw new UnauthorizedResponse("the cluster's secret is missing or wrong");
         }
     }

@@ -1,11 +1,13 @@
 package org.reachline.web;
 
-import java.util.Locale;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.CheckOptions;
+
 /**
  * What a user asked of a check. Whatever is null takes its default.
  *
@@ -34,7 +36,8 @@ public record JobOptions(
     public CheckOptions resolve() {
         checkArgument(spread == null || spread > 0, "spread must be at least 1");
         checkArgument(maxStates == null || maxStates > 0, "the state limit must be at least 1");
-        checkArgument(checkpointSeconds == null || checkpointSeconds > 0, "the time between checkpoints must be above 0");
+        checkArgument(
+                checkpointSeconds == null || checkpointSeconds > 0, "the time between checkpoints must be above 0");
         CheckOptions defaults = CheckOptions.DEFAULT;
         CheckOptions options = new CheckOptions(
                 Objects.requireNonNullElse(reuse, defaults.reuse()),
@@ -42,7 +45,9 @@ public record JobOptions(
                 Objects.requireNonNullElse(spread, defaults.spread()),
                 Objects.requireNonNullElse(maxStates, defaults.maxStates()),
                 Objects.requireNonNullElse(failFast, defaults.failFast()),
-                checkpointSeconds == null ? defaults.checkpointMillis() : Math.clamp(Math.round(checkpointSeconds * 1000), 1, Integer.MAX_VALUE));
+                checkpointSeconds == null
+                        ? defaults.checkpointMillis()
+                        : Math.clamp(Math.round(checkpointSeconds * 1000), 1, Integer.MAX_VALUE));
         if (options.method() == CheckOptions.Method.COMPOSE) {
             checkArgument(options.reuse(), "the method compose needs reuse");
             checkArgument(options.spread() == 0, "the method compose cannot be spread");
@@ -54,6 +59,7 @@ public record JobOptions(
         return Stream.of(CheckOptions.Method.values())
                 .filter(method -> method.name().equalsIgnoreCase(word))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the method must be auto, compose or explore, not " + word));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("the method must be auto, compose or explore, not " + word));
     }
 }

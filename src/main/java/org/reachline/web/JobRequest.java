@@ -16,11 +16,16 @@ record JobRequest(
     /** The most bytes of JSON in one request. */
     static final int LIMIT_BYTES = 24 << 20;
 
-    static final String TOO_LARGE = "a submission holds at most " + (LIMIT_BYTES >> 20) + " MiB of JSON; gzip a large PNML file";
+    static final String TOO_LARGE =
+            "a submission holds at most " + (LIMIT_BYTES >> 20) + " MiB of JSON; gzip a large PNML file";
 
     static JobRequest of(Submission submission) {
         return new JobRequest(
-                submission.key(), submission.owner(), submission.model(), submission.sources(), JobOptions.of(submission.options()));
+                submission.key(),
+                submission.owner(),
+                submission.model(),
+                submission.sources(),
+                JobOptions.of(submission.options()));
     }
 
     Submission resolve() {

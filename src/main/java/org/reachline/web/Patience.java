@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides how long a client tries a cluster that does not answer. The more it has heard from the cluster, the longer:
  * a cluster that is down is reported soon, and one that restarts under a waiting client is waited for. Thread-safe.
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Patience {
     private static final Duration UNHEARD = Duration.ofSeconds(8);
     private static final Duration UNAVAILABLE = Duration.ofSeconds(30);
-    private static final Duration SERVED = Duration.ofSeconds(180);
+    private static final Duration SERVED = Duration.ofMinutes(3);
 
     private final LongSupplier nanoClock;
     private Duration limit = UNHEARD;

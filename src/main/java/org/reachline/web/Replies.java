@@ -1,10 +1,10 @@
 package org.reachline.web;
 
-import java.util.List;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Objects;
-import org.reachline.report.Json;
 import org.reachline.cluster.JobSummary;
+import org.reachline.report.Json;
 
 /** The small JSON objects that the API answers with. */
 final class Replies {
@@ -19,7 +19,8 @@ final class Replies {
         static String in(HttpResponse<byte[]> response) {
             String status = "HTTP status " + response.statusCode();
             try {
-                return Objects.requireNonNullElse(Json.read(response.body(), Problem.class).error(), status);
+                return Objects.requireNonNullElse(
+                        Json.read(response.body(), Problem.class).error(), status);
             } catch (IllegalArgumentException _) {
                 return status;
             }

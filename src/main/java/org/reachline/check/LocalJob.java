@@ -10,7 +10,7 @@ import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
-final class LocalJob implements Job {
+public final class LocalJob implements Job {
     private final String name;
     private final String id;
     private final Supplier<ParsedModel> model;
@@ -22,14 +22,15 @@ final class LocalJob implements Job {
 
     private volatile Progress lastProgress = Progress.NONE;
 
-    LocalJob(String name, String id, Supplier<ParsedModel> model, CheckOptions options) {
+    public LocalJob(String name, String id, Supplier<ParsedModel> model, CheckOptions options) {
         this.name = name;
         this.id = id;
         this.model = model;
         this.options = options;
     }
 
-    void begin(TaskRunner runner, Executor executor) {
+    /** Reads the model on the calling thread, and starts on its tasks. */
+    public void begin(TaskRunner runner, Executor executor) {
         try {
             JobDriver started = JobDriver.start(name, id, model.get(), options, runner, executor);
             driver = started;

@@ -18,6 +18,8 @@ import org.reachline.transport.Peer;
 final class SimulatedNode implements Environment {
     private static final int STEP_MILLIS = 8;
     private static final int NETWORK_MILLIS = 40;
+    private static final int STRAGGLER_MILLIS = 4000;
+    private static final int ONE_STRAGGLER_IN = 40;
 
     final Host host = new Host(this);
     final SimulatedDisk disk;
@@ -79,7 +81,8 @@ final class SimulatedNode implements Environment {
         }
         if (!world.dropsMessage()) {
             SimulatedNode receiver = world.node(to);
-            receiver.later(timeline.delayNanos(NETWORK_MILLIS), () -> {
+            int maxMillis = world.random.nextInt(ONE_STRAGGLER_IN) == 0 ? STRAGGLER_MILLIS : NETWORK_MILLIS;
+            receiver.later(timeline.delayNanos(maxMillis), () -> {
                 if (!receiver.crashed) {
                     receiver.host.deliver(Cbor.read(bytes, Envelope.class));
                 }

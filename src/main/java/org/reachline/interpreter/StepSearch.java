@@ -37,6 +37,9 @@ record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> w
     private boolean complete(Set<Integer> partial, Set<Integer> leftOut) {
         Set<Integer> possible =
                 moment.closure(partial, forced -> !leftOut.contains(forced) && moment.admits(partial, forced));
+        if (leftOut.stream().anyMatch(forced -> moment.tokensSuffice(possible, forced))) {
+            return false; // Nothing is left that could take its tokens, so no set without it is maximal.
+        }
         Set<Integer> set =
                 moment.closure(partial, forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
         Optional<Integer> contested = moment.triggered(set, possible::contains);

@@ -64,8 +64,9 @@ final class SourceCollector {
         if (known != null) {
             return known;
         }
-        // Two files can have one name only if a path goes through a linked folder and back out with "..".
-        String name = files.containsKey(preferredName) ? preferredName + " (" + files.size() + ")" : preferredName;
+        // A path that enters a linked folder and leaves it with ".." is not where its simplified name points.
+        Path named = Path.of(preferredName);
+        String name = Files.exists(named) && Files.isSameFile(named, path) ? preferredName : identity.toString();
         try (InputStream content = Files.newInputStream(path)) {
             SourceFile file = new SourceFile(name, content.readNBytes(Limit.STORED_BYTES.maximum() + 1));
             storedBytes.spend(file.stored().length, new Location(name, 0, 0));

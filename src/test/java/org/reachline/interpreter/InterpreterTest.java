@@ -71,6 +71,15 @@ class InterpreterTest {
     }
 
     @Test
+    void rivalsThatCanNeverWinCauseNoSearch() {
+        Interpreter interpreter = single(
+                "place p = 1 transition start : p -> "
+                        + repeat(60, "place q# = 1 transition f# : q# -> on start transition late# : q# -> on f# "),
+                "");
+        assertThat(interpreter.edges(interpreter.initial())).hasSize(1);
+    }
+
+    @Test
     void oneConcurrentStepIsCheckedWithoutListingTheOthers() {
         Interpreter interpreter = single(repeat(100, "place p# = 1 transition t# : p# -> "), "firing concurrent");
         Move all = new Move.Fire(0, IntStream.range(0, 100).boxed().toList());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.reachline.language.syntax.Literal;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Member.Connection;
@@ -13,6 +14,8 @@ import org.reachline.language.syntax.Reference;
 
 /** The members of one module or configuration, by kind. Construction rejects repeated names. */
 final class Block {
+    private static final int CHARACTERS_PER_ELEMENT = 100;
+
     final Name name;
     final Namespace<Member.Parameter> parameters = new Namespace<>("parameter");
     final Namespace<Member.Input> inputs = new Namespace<>("input");
@@ -80,6 +83,16 @@ final class Block {
         for (Member.Invariant invariant : invariants.values()) {
             elements += invariant.formula().operands().count();
         }
+        for (Set<String> names : List.of(locals.names(), invariants.names(), connections.keySet())) {
+            for (String text : names) {
+                elements += elementsIn(text);
+            }
+        }
         return elements;
+    }
+
+    /** Returns the extra elements that a long name counts as, since each instance needs its own copy. */
+    static int elementsIn(String name) {
+        return name.length() / CHARACTERS_PER_ELEMENT;
     }
 }

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
@@ -37,12 +39,13 @@ final class Inheritance {
                                                 .get(index)
                                                 .name()
                                                 .text())));
+        Budget inherited = new Budget(Limit.ELEMENTS);
         Namespace<Block> resolved = new Namespace<>("configuration");
         for (int index : basesFirst) {
             Declaration.Configuration configuration = declared.values().get(index);
             Name base = configuration.base();
             Block own = new Block(configuration.name(), configuration.members());
-            Block block = base == null ? withoutBase(own) : extend(resolved.get(base), own);
+            Block block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
             check.accept(block);
             resolved.declare(block.name, block);
         }
@@ -70,7 +73,8 @@ final class Inheritance {
         return own;
     }
 
-    private static Block extend(Block base, Block own) {
+    private static Block extend(Block base, Block own, Budget inherited) {
+        inherited.spend(base.ownElements(), own.name.location());
         for (Member.Removal removal : own.removals.values()) {
             if (!base.instances.has(removal.instance())) {
                 throw removal.instance().unknown("inherited instance", base.instances.names());

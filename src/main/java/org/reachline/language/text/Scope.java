@@ -11,7 +11,6 @@ import org.reachline.language.syntax.Reference;
 
 /** One instance in a configuration's tree, or the configuration itself at the root, with its range of flat indexes. */
 final class Scope {
-    private static final int CHARACTERS_PER_ELEMENT = 100;
 
     final Block block;
     final Name name;
@@ -41,9 +40,7 @@ final class Scope {
             int firstPlace,
             int firstTransition,
             Budget budget) {
-        budget.spend(
-                (1L + block.locals.size() + block.invariants.size()) * (prefix.length() / CHARACTERS_PER_ELEMENT),
-                name.location());
+        budget.spend((1L + block.locals.size() + block.invariants.size()) * Block.elementsIn(prefix), name.location());
         this.block = block;
         this.name = name;
         this.prefix = prefix;

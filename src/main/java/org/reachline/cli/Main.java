@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             ExportCommand.class,
             CommandLine.HelpCommand.class,
             GenerateCommand.class,
+            BenchCommand.class,
         })
 public final class Main {
     private Main() {}

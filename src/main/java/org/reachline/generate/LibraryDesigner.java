@@ -68,8 +68,10 @@ final class LibraryDesigner {
             timers.put(delay, pace.drawTimer(random));
         }
         Set<Option> options = EnumSet.noneOf(Option.class);
-        if (random.nextInt(4) == 0) {
-            options.add(Option.RECOVERY);
+        for (Option option : List.of(Option.SHORTCUT, Option.RECOVERY)) {
+            if (random.nextInt(5) < 2) {
+                options.add(option);
+            }
         }
         if (kind == Kind.CELL && random.nextBoolean()) {
             options.add(Option.GAUGE);

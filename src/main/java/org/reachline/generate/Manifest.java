@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.reachline.generate.plant.GrowthModel;
 import org.reachline.generate.plant.Library;
 import org.reachline.generate.plant.Line;
@@ -64,6 +65,14 @@ public record Manifest(
             throw new IOException(night.resolve(FILE) + " is not a manifest of version " + VERSION);
         }
         return JSON.treeToValue(tree, Manifest.class);
+    }
+
+    /** Returns the class of the named configuration, or nothing for the standby one. */
+    public Optional<LineClass> classOf(String configuration) {
+        return configurations.stream()
+                .filter(entry -> entry.name().equals(configuration))
+                .map(Entry::lineClass)
+                .findFirst();
     }
 
     void write(Path night) throws IOException {

@@ -45,7 +45,7 @@ final class RouteDesigner {
         switch (layout) {
             case CHAIN -> addBuffers(route);
             case ROBOT -> addRobot(route);
-            case RING -> route.add(1, gear("gate", Kind.PALLET_GATE).withSetting(stations));
+            case RING -> route.add(1, gear("gate", Kind.PALLET_GATE).withSetting(Math.ceilDiv(3 * stations, 4)));
             case REENTRANT -> addFurnace(route, stations);
         }
         return route;

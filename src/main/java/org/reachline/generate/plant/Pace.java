@@ -4,21 +4,17 @@ import java.util.Random;
 
 /** How the equipment of a line is timed. */
 public enum Pace {
-    UNTIMED(0, 0, 0, 0),
-    SHORT(1, 4, 1, 2),
-    LONG(15, 70, 5, 20),
-    WINDOWS(3, 9, 1, 4);
+    UNTIMED(0, 0),
+    SHORT(1, 3),
+    LONG(15, 70),
+    WINDOWS(3, 9);
 
     private final int shortestCycle;
     private final int longestCycle;
-    private final int shortestDelay;
-    private final int longestDelay;
 
-    Pace(int shortestCycle, int longestCycle, int shortestDelay, int longestDelay) {
+    Pace(int shortestCycle, int longestCycle) {
         this.shortestCycle = shortestCycle;
         this.longestCycle = longestCycle;
-        this.shortestDelay = shortestDelay;
-        this.longestDelay = longestDelay;
     }
 
     public int longestCycle() {
@@ -32,11 +28,11 @@ public enum Pace {
 
     /** Draws one of the timers inside a module. */
     public Timer drawTimer(Random random) {
-        int slack = switch (this) {
-            case UNTIMED, LONG -> 0;
-            case SHORT -> random.nextInt(4) == 0 ? 1 : 0;
-            case WINDOWS -> random.nextInt(2, 6);
+        return switch (this) {
+            case UNTIMED -> Timer.NONE;
+            case SHORT -> new Timer(random.nextInt(5) / 2, random.nextInt(2));
+            case LONG -> new Timer(random.nextInt(5, 21), 0);
+            case WINDOWS -> new Timer(random.nextInt(1, 5), random.nextInt(2, 6));
         };
-        return new Timer(random.nextInt(shortestDelay, longestDelay + 1), slack);
     }
 }

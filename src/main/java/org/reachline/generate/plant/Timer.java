@@ -2,7 +2,7 @@ package org.reachline.generate.plant;
 
 /** A delay of {@code earliest} time units, or a window that stays open {@code slack} units longer. */
 public record Timer(int earliest, int slack) {
-    /** The delay of untimed equipment. */
+    /** No delay at all. */
     public static final Timer NONE = new Timer(0, 0);
 
     /** Returns how many values a clock can show while it waits for this timer. */

@@ -1,0 +1,43 @@
+package org.reachline.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.check.JobWork;
+
+/** The results of one {@code check} command, in the order of its models. */
+record CheckRun(List<Job> jobs, Usage usage) {
+    /** One model's result. */
+    sealed interface Job {}
+
+    /** A verdict, and the seconds from the start of the command until it was printed. */
+    record Answered(Answer answer, JobWork work, double printedSeconds) implements Job {}
+
+    /** Any status but {@code complete}. */
+    record Unanswered(String cause) implements Job {}
+
+    static CheckRun parse(TimedRun run, Usage usage) throws IOException {
+        List<Job> jobs = new ArrayList<>();
+        for (TimedRun.Printed line : run.output()) {
+            JsonNode result = Answer.JSON.readTree(line.text());
+            String status = result.path("status").asText();
+            jobs.add(
+                    status.equals("complete")
+                            ? new Answered(
+                                    Answer.JSON.treeToValue(result, Answer.class),
+                                    Answer.JSON.treeToValue(result.get("work"), JobWork.class),
+                                    line.seconds())
+                            : new Unanswered(
+                                    status + ": " + result.path("error").asText()));
+        }
+        return new CheckRun(jobs, usage);
+    }
+
+    List<Answered> answered() {
+        return jobs.stream()
+                .filter(Answered.class::isInstance)
+                .map(Answered.class::cast)
+                .toList();
+    }
+}

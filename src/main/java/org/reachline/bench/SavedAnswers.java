@@ -1,0 +1,66 @@
+package org.reachline.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers from earlier runs, one JSON object a line, in the form that {@code check --json} prints. An answer that is in
+ * the file is never replaced. Not thread-safe.
+ */
+public final class SavedAnswers {
+    private static final int VERSION = 1;
+
+    private final Map<String, Answer> byModel = new HashMap<>();
+    private final @Nullable Path saveTo;
+
+    private SavedAnswers(@Nullable Path saveTo) {
+        this.saveTo = saveTo;
+    }
+
+    public static SavedAnswers none() {
+        return new SavedAnswers(null);
+    }
+
+    /** Reads the file. If {@code save} is set it may be absent, and answers that it lacks will be added to it. */
+    public static SavedAnswers read(Path file, boolean save) throws IOException {
+        SavedAnswers answers = new SavedAnswers(save ? file : null);
+        if (save && Files.notExists(file)) {
+            return answers;
+        }
+        for (String line : Files.readAllLines(file)) {
+            JsonNode saved = Answer.JSON.readTree(line);
+            checkArgument(saved.path("version").asInt(VERSION) == VERSION, "%s is not of version %s", file, VERSION);
+            if (saved.hasNonNull("states")) {
+                answers.byModel.putIfAbsent(saved.path("model").asText(), Answer.JSON.treeToValue(saved, Answer.class));
+            }
+        }
+        return answers;
+    }
+
+    Optional<Answer> find(String model) {
+        return Optional.ofNullable(byModel.get(model));
+    }
+
+    /** Saves the answer if saving is on and there is none for this model yet. */
+    void offer(String model, Answer answer, String source) throws IOException {
+        if (saveTo != null && byModel.putIfAbsent(model, answer) == null) {
+            ObjectNode line = Answer.JSON
+                    .createObjectNode()
+                    .put("version", VERSION)
+                    .put("model", model)
+                    .put("source", source);
+            line.setAll(Answer.JSON.<ObjectNode>valueToTree(answer));
+            Files.writeString(saveTo, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        }
+    }
+}

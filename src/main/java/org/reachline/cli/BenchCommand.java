@@ -1,0 +1,142 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.bench.Audit;
+import org.reachline.bench.ModelBench;
+import org.reachline.bench.NightBench;
+import org.reachline.bench.SavedAnswers;
+import org.reachline.bench.Setup;
+import org.reachline.generate.plant.LineClass;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Times the product. The last line is the summary; exit code 1 means a wrong answer, and 3 a missing one. */
+@Command(name = "bench", description = "Times a night or one large model, and checks the answers.")
+final class BenchCommand {
+    @Spec
+    private CommandSpec spec;
+
+    /** Where the checks run and what their answers are compared with. */
+    static final class Common {
+        @Option(names = "--cluster", paramLabel = "FILE", description = "Run on this cluster, with its store as it is.")
+        private @Nullable Path cluster;
+
+        @Option(
+                names = "--nodes",
+                paramLabel = "N",
+                description = "Run on N node processes, started here for the purpose.")
+        private int nodes;
+
+        @Option(
+                names = "--threads",
+                paramLabel = "N",
+                description = "For a local check, or for each node that is started.")
+        private @Nullable Integer threads;
+
+        @Option(
+                names = "--memory",
+                paramLabel = "SIZE",
+                description = "For a local check, or for each node that is started.")
+        private @Nullable String memory;
+
+        @Option(
+                names = "--launcher",
+                paramLabel = "FILE",
+                description = "Time another copy of reachline instead of this one.")
+        private @Nullable Path launcher;
+
+        @Option(
+                names = "--answers",
+                paramLabel = "FILE",
+                description = "Saved answers to compare with. Default for a night: answers.jsonl in its folder.")
+        private @Nullable Path answers;
+
+        @Option(names = "--save", description = "Add the answers that the file lacks, for later runs to compare with.")
+        private boolean save;
+
+        @Parameters(index = "1..*", paramLabel = "CHECK_OPTION", description = "After --, further options for check.")
+        private List<String> checkOptions = new ArrayList<>();
+
+        Setup setup() {
+            Path program =
+                    launcher == null ? Path.of(System.getProperty("reachline.home", "."), "reachline") : launcher;
+            return new Setup(
+                    List.of(program.toAbsolutePath().toString()), cluster, nodes, threads, memory, checkOptions);
+        }
+
+        SavedAnswers savedAnswers(@Nullable Path byDefault) throws IOException {
+            if (answers != null) {
+                return SavedAnswers.read(answers, save);
+            }
+            checkArgument(byDefault != null || !save, "--save needs --answers FILE");
+            return byDefault != null && (save || Files.exists(byDefault))
+                    ? SavedAnswers.read(byDefault, save)
+                    : SavedAnswers.none();
+        }
+    }
+
+    @Command(name = "night", description = "Times a night that 'generate night' wrote.")
+    int night(
+            @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
+            @Option(
+                            names = "--start",
+                            paramLabel = "HOW",
+                            defaultValue = "warm",
+                            description = "warm (the default), cold or no-reuse.")
+                    NightBench.Start start,
+            @Option(names = "--revisions", paramLabel = "N", description = "Only the first N.")
+                    Optional<Integer> revisions,
+            @Option(
+                            names = "--class",
+                            paramLabel = "CLASS",
+                            split = ",",
+                            description = "Time these classes, each apart: loose, shared, slow.")
+                    @Nullable
+                    List<LineClass> classes,
+            @Mixin Common common)
+            throws IOException {
+        NightBench bench = new NightBench(
+                night, start, common.setup(), common.savedAnswers(night.resolve("answers.jsonl")), out());
+        return exitCode(bench.run(revisions.orElse(Integer.MAX_VALUE), Objects.requireNonNullElse(classes, List.of())));
+    }
+
+    @Command(name = "model", description = "Times one model with --no-reuse, beside LTSmin if that is on the PATH.")
+    int model(
+            @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or PNML file.") Path model,
+            @Option(
+                            names = "--repeats",
+                            paramLabel = "N",
+                            defaultValue = "1",
+                            description = "Run each tool N times, in turn. Default: 1.")
+                    int repeats,
+            @Option(names = "--no-peer", description = "Leave LTSmin out.") boolean noPeer,
+            @Mixin Common common)
+            throws IOException {
+        return exitCode(new ModelBench(model, common.setup(), common.savedAnswers(null), out()).run(repeats, !noPeer));
+    }
+
+    private PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+
+    private static int exitCode(Audit audit) {
+        if (audit.foundMissing()) {
+            return ExitCode.NO_VERDICT;
+        }
+        return audit.foundWrong() ? ExitCode.FOUND : ExitCode.CLEAN;
+    }
+}

@@ -1,6 +1,7 @@
 package org.reachline.encoding.field;
 
 import org.reachline.encoding.kernel.Frame;
+import org.reachline.encoding.structure.Basis;
 
 /** How the tokens of some places are stored. */
 public sealed interface Field {
@@ -32,11 +33,8 @@ public sealed interface Field {
         }
     }
 
-    /**
-     * A place that is not stored: its tokens are the constant plus a multiple of the tokens of each source, and never
-     * more than the bound. The sources are stored.
-     */
-    record Implied(int place, int bound, int constant, int[] sources, int[] factors) implements Field {
+    /** A place that is not stored, since its tokens follow from stored ones. They never exceed the bound. */
+    record Implied(int place, int bound, Basis.Equation equation) implements Field {
         @Override
         public int width() {
             return 0;

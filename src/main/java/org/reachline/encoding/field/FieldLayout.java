@@ -6,15 +6,17 @@ import java.util.List;
 import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Layout;
+import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.step.Net;
+import org.reachline.encoding.structure.Basis;
 import org.reachline.model.State;
 
 /**
  * Packs a configuration's fields in the order given, each followed by one clock if any of its places is timed: at most
  * one of them is marked. Immutable.
  */
-public final class FieldLayout implements Layout {
+final class FieldLayout implements Layout {
     private final Stored[] fields;
     private final Stored[] fieldsByPlace;
     private final int[] codes;
@@ -23,7 +25,7 @@ public final class FieldLayout implements Layout {
 
     private record Stored(Field field, Slot tokens, Slot clock) {}
 
-    public FieldLayout(Net net, List<Field> order, int firstBit) {
+    FieldLayout(Net net, List<Field> order, int firstBit) {
         fields = new Stored[order.size()];
         fieldsByPlace = new Stored[net.placeCount()];
         codes = new int[net.placeCount()];
@@ -49,17 +51,30 @@ public final class FieldLayout implements Layout {
         endBit = slots.end();
     }
 
-    public Field fieldOf(int place) {
+    Field fieldOf(int place) {
         return fieldsByPlace[place].field();
     }
 
-    public Slot slotOf(int place) {
+    Slot slotOf(int place) {
         return fieldsByPlace[place].tokens();
     }
 
-    /** Returns the index of a place in its field. */
-    public int codeOf(int place) {
-        return codes[place];
+    List<Field.Implied> implied() {
+        return List.of(implied);
+    }
+
+    /** Returns the tokens of a place whose slot has this value. */
+    long tokens(int place, long value) {
+        return fieldOf(place) instanceof Field.Choice ? 1 - Picks.oneUnlessZero(value ^ codes[place]) : value;
+    }
+
+    /** Returns what one more token in a place adds to its slot. */
+    long valueOfToken(int place) {
+        return switch (fieldOf(place)) {
+            case Field.Count _ -> 1;
+            case Field.Choice choice -> codes[place] - choice.places().length;
+            case Field.Implied _ -> 0;
+        };
     }
 
     @Override
@@ -111,11 +126,7 @@ public final class FieldLayout implements Layout {
             }
         }
         for (Field.Implied field : implied) {
-            int tokens = field.constant();
-            for (int index = 0; index < field.sources().length; index++) {
-                tokens += field.factors()[index] * marking[field.sources()[index]];
-            }
-            marking[field.place()] = tokens;
+            marking[field.place()] = (int) field.equation().tokens(marking);
             clocks[field.place()] = fieldsByPlace[field.place()].clock().read(states, start);
         }
     }
@@ -123,27 +134,17 @@ public final class FieldLayout implements Layout {
     @Override
     public void addTokens(int place, long factor, Block block, long[] sums) {
         Slot slot = slotOf(place);
-        long[] states = block.states();
-        int words = block.words();
-        switch (fieldOf(place)) {
-            case Field.Count _ -> {
-                for (int index = 0; index < block.size(); index++) {
-                    sums[index] += factor * slot.read(states, index * words);
-                }
+        if (fieldOf(place) instanceof Field.Implied field) {
+            Basis.Equation equation = field.equation();
+            for (int index = 0; index < block.size(); index++) {
+                sums[index] += factor * equation.constant();
             }
-            case Field.Choice _ -> {
-                for (int index = 0; index < block.size(); index++) {
-                    long difference = slot.read(states, index * words) ^ codes[place];
-                    sums[index] += factor & ((difference - 1) >> (Long.SIZE - 1));
-                }
+            for (int index = 0; index < equation.sources().length; index++) {
+                addTokens(equation.sources()[index], factor * equation.factors()[index], block, sums);
             }
-            case Field.Implied field -> {
-                for (int index = 0; index < block.size(); index++) {
-                    sums[index] += factor * field.constant();
-                }
-                for (int index = 0; index < field.sources().length; index++) {
-                    addTokens(field.sources()[index], factor * field.factors()[index], block, sums);
-                }
+        } else {
+            for (int index = 0; index < block.size(); index++) {
+                sums[index] += factor * tokens(place, block.read(slot, index));
             }
         }
     }

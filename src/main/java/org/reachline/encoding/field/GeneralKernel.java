@@ -11,15 +11,19 @@ import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
 
 /** Expands any configuration by unpacking each state and packing each successor. One thread uses it at a time. */
-public final class GeneralKernel implements Kernel {
+final class GeneralKernel implements Kernel {
     private final Packing packing;
     private final Layout layout;
     private final Stepper stepper;
+    private final StepFilter filter;
+    private final long[] packed;
     private final State source;
     private final State target;
     private final BitSet fired = new BitSet();
 
-    public GeneralKernel(Packing packing, int configuration) {
+    GeneralKernel(Packing packing, int configuration, StepFilter filter) {
+        this.filter = filter;
+        packed = new long[packing.words()];
         this.packing = packing;
         layout = packing.layout(configuration);
         stepper = new Stepper(packing.nets().get(configuration));
@@ -45,17 +49,23 @@ public final class GeneralKernel implements Kernel {
     }
 
     private void step(Block block, int index, StateBuffer out) {
-        layout.unpack(block.states(), index * block.words(), source);
+        block.copy(index, packed, 0);
+        layout.unpack(packed, 0, source);
+        int sourceHint = (int) (packed[0] & packing.frame().hintMask());
         int[] edges = block.edges();
         edges[index] = 0;
         block.horizons()[index] = stepper.visitSteps(source, (wait, transitions, count) -> {
             Block.checkEdges(++edges[index]);
+            int hint = filter.hintFor(sourceHint, wait, transitions[0]);
+            if (hint == StepFilter.SKIP) {
+                return true;
+            }
             for (int member = 0; member < count; member++) {
                 fired.set(transitions[member]);
             }
             stepper.fire(source, wait, transitions, count, target);
-            if (!packing.append(target, 0, out)) {
-                throw new OutgrownException(packing.unpack(block.states(), index));
+            if (!packing.append(target, hint, out)) {
+                throw new OutgrownException(packing.unpack(block, index));
             }
             return true;
         });

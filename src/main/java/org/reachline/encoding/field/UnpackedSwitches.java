@@ -8,12 +8,12 @@ import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
 
 /** Takes switches by unpacking their source and packing their results. */
-public final class UnpackedSwitches {
+final class UnpackedSwitches {
     private UnpackedSwitches() {}
 
     /** Does the work of {@link Kernel#reconfigure}. */
-    public static int reconfigure(Packing packing, int switchIndex, Block block, int index, StateBuffer out) {
-        State source = packing.unpack(block.states(), index);
+    static int reconfigure(Packing packing, int switchIndex, Block block, int index, StateBuffer out) {
+        State source = packing.unpack(block, index);
         Switcher switcher = packing.nets().switcher(switchIndex);
         long edges = switcher.lastWait(source, block.horizons()[index]) + 1;
         Block.checkEdges(edges);

@@ -3,8 +3,8 @@ package org.reachline.encoding.kernel;
 import org.reachline.task.NoVerdictException;
 
 /**
- * Up to 64 packed states of one configuration, so that a set of them is one long and loops can run down columns, with
- * what a kernel found out about each. One thread uses it at a time.
+ * Up to 64 packed states of one configuration, with what a kernel found out about each. Each word has a column of its
+ * own, so that tight loops can run down it, and a set of the states is one long. One thread uses it at a time.
  */
 public final class Block {
     public static final int CAPACITY = Long.SIZE;
@@ -12,16 +12,14 @@ public final class Block {
     /** The most edges that may leave one state. */
     public static final int MAX_EDGES = 1 << 24;
 
-    private final int words;
-    private final long[] states;
+    private final long[][] columns;
     private final int[] origins = new int[CAPACITY];
     private final int[] edges = new int[CAPACITY];
     private final long[] horizons = new long[CAPACITY];
     private int size;
 
     public Block(int words) {
-        this.words = words;
-        states = new long[CAPACITY * words];
+        columns = new long[words][CAPACITY];
     }
 
     /** Throws {@link NoVerdictException} if one state has too many edges. */
@@ -29,21 +27,36 @@ public final class Block {
         if (edges > MAX_EDGES) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.STATE_LIMIT,
-                    "more than " + MAX_EDGES + " edges leave one state: narrow its time windows or use coarser units");
+                    "more than " + MAX_EDGES + " edges leave one state: use narrower windows or coarser time units");
         }
     }
 
     public int words() {
-        return words;
+        return columns.length;
     }
 
     public int size() {
         return size;
     }
 
-    /** Returns the states; the one of index {@code i} starts at {@code i * words()}. */
-    public long[] states() {
-        return states;
+    public void setSize(int size) {
+        this.size = size;
+    }
+
+    /** Returns one word of each state. */
+    public long[] column(int word) {
+        return columns[word];
+    }
+
+    public long read(Slot slot, int index) {
+        return (columns[slot.word()][index] >>> slot.shift()) & slot.mask();
+    }
+
+    /** Copies a state's words to {@code states[start]} and on. */
+    public void copy(int index, long[] states, int start) {
+        for (int word = 0; word < columns.length; word++) {
+            states[start + word] = columns[word][index];
+        }
     }
 
     /** Returns, for each state, the number of steps that leave it. */
@@ -51,9 +64,40 @@ public final class Block {
         return edges;
     }
 
-    /** Returns, for each state, the wait after which a step is due. */
+    /** Returns, for each state, the wait after which a step is due. It stays 0 for a kernel that knows no time. */
     public long[] horizons() {
         return horizons;
+    }
+
+    /** Returns, for each state, its index where it came from. */
+    public int[] origins() {
+        return origins;
+    }
+
+    /** Takes the states of a block of no more words, each with its index there as its origin. */
+    public void copyFrom(Block other) {
+        size = other.size;
+        for (int word = 0; word < other.columns.length; word++) {
+            System.arraycopy(other.columns[word], 0, columns[word], 0, size);
+        }
+        for (int index = 0; index < size; index++) {
+            origins[index] = index;
+        }
+    }
+
+    /** Keeps only the states of the first {@code count} indexes, which ascend, and their origins. */
+    public void retain(int[] indexes, int count) {
+        if (count < size) {
+            for (long[] column : columns) {
+                for (int index = 0; index < count; index++) {
+                    column[index] = column[indexes[index]];
+                }
+            }
+            for (int index = 0; index < count; index++) {
+                origins[index] = origins[indexes[index]];
+            }
+            size = count;
+        }
     }
 
     /** Returns the set of all its states. The block is not empty. */
@@ -61,20 +105,17 @@ public final class Block {
         return -1L >>> (CAPACITY - size);
     }
 
-    /** Returns the index that a state had in the array it came from. */
-    int origin(int index) {
-        return origins[index];
-    }
-
     /** Appends the states of index {@code from} up to {@code to}. */
-    void add(long[] source, int from, int to) {
-        System.arraycopy(source, from * words, states, size * words, (to - from) * words);
+    void add(long[] states, int from, int to) {
+        int words = columns.length;
+        for (int word = 0; word < words; word++) {
+            long[] column = columns[word];
+            for (int index = from; index < to; index++) {
+                column[size + index - from] = states[index * words + word];
+            }
+        }
         for (int index = from; index < to; index++) {
             origins[size++] = index;
         }
-    }
-
-    void clear() {
-        size = 0;
     }
 }

@@ -2,6 +2,7 @@ package org.reachline.encoding.kernel;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
@@ -14,11 +15,14 @@ final class BlockExpander implements Expander {
     private final ConfigurationExpander[] expanders;
     private final List<Sighting> sightings = new ArrayList<>();
 
-    BlockExpander(Packing packing, List<Kernel> kernels) {
+    BlockExpander(Packing packing, List<Kernel> kernels, List<BitSet> provenInvariants) {
         frame = packing.frame();
         words = packing.words();
         expanders = new ConfigurationExpander[kernels.size()];
-        Arrays.setAll(expanders, index -> new ConfigurationExpander(packing, index, kernels.get(index), sightings));
+        Arrays.setAll(
+                expanders,
+                index -> new ConfigurationExpander(
+                        packing, index, kernels.get(index), provenInvariants.get(index), sightings));
     }
 
     @Override

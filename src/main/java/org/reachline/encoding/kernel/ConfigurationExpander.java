@@ -18,15 +18,19 @@ final class ConfigurationExpander {
     private final Block block;
     private final BlockFormulas formulas;
     private final List<Sighting> sightings;
-    private final BitSet violated = new BitSet();
+
+    /** The invariants that are known to hold everywhere, or were found settled. */
+    private final BitSet settled;
+
     private final BitSet exited = new BitSet();
     private boolean deadlocked;
     private boolean switchOnly;
     private long states;
     private long edges;
 
-    /** Each goal is added to {@code sightings} when it is first met. */
-    ConfigurationExpander(Packing packing, int configuration, Kernel kernel, List<Sighting> sightings) {
+    /** The {@code proven} invariants are not checked. Each goal is added to {@code sightings} when it is first met. */
+    ConfigurationExpander(Packing packing, int configuration, Kernel kernel, BitSet proven, List<Sighting> sightings) {
+        settled = (BitSet) proven.clone();
         this.configuration = configuration;
         this.kernel = kernel;
         this.sightings = sightings;
@@ -54,7 +58,7 @@ final class ConfigurationExpander {
         }
         checkInvariants();
         states += block.size();
-        block.clear();
+        block.setSize(0);
     }
 
     Tally tally() {
@@ -98,20 +102,18 @@ final class ConfigurationExpander {
 
     private void checkInvariants() {
         List<Invariant> invariants = nets.get(configuration).configuration().invariants();
-        for (int index = violated.nextClearBit(0);
-                index < invariants.size();
-                index = violated.nextClearBit(index + 1)) {
+        for (int index = settled.nextClearBit(0); index < invariants.size(); index = settled.nextClearBit(index + 1)) {
             long violating =
                     block.all() & ~formulas.holding(invariants.get(index).formula(), block.all());
             if (violating != 0) {
-                violated.set(index);
+                settled.set(index);
                 report(Goal.Kind.INVARIANT, index, violating);
             }
         }
     }
 
     private void report(Goal.Kind kind, int index, long meeting) {
-        int origin = block.origin(Long.numberOfTrailingZeros(meeting));
+        int origin = block.origins()[Long.numberOfTrailingZeros(meeting)];
         sightings.add(new Sighting(new Goal(kind, configuration, index), origin));
     }
 }

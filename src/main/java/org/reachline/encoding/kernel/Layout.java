@@ -1,5 +1,6 @@
 package org.reachline.encoding.kernel;
 
+import org.reachline.model.Formula;
 import org.reachline.model.State;
 
 /** How the states of one configuration are packed above the {@link Frame}. Immutable. */
@@ -10,9 +11,14 @@ public interface Layout {
     /** Sets its bits, which are 0, in the state that starts at {@code states[start]}, and returns whether they fit. */
     boolean pack(State state, long[] states, int start);
 
-    /** Overwrites the arrays of {@code state}, which are fresh or come from an earlier call. */
+    /** Overwrites the arrays of {@code state}. */
     void unpack(long[] states, int start, State state);
 
     /** Adds a multiple of the tokens of a place in each state of a block to that state's sum. */
     void addTokens(int place, long factor, Block block, long[] sums);
+
+    /** Whether a formula is known to hold in every state that it can pack. */
+    default boolean alwaysHolds(Formula formula) {
+        return false;
+    }
 }

@@ -2,23 +2,39 @@ package org.reachline.encoding.kernel;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
+import org.reachline.model.Invariant;
 import org.reachline.model.State;
 
 /** The state graph that a packing and its kernels make. Immutable. */
 public final class PackedGraph implements StateGraph {
     private final Packing packing;
     private final List<Supplier<Kernel>> kernels;
+    private final List<BitSet> provenInvariants = new ArrayList<>();
 
     /** Takes a source of fresh kernels for each configuration. */
     public PackedGraph(Packing packing, List<Supplier<Kernel>> kernels) {
         this.packing = packing;
         this.kernels = List.copyOf(kernels);
+        for (int configuration = 0; configuration < kernels.size(); configuration++) {
+            List<Invariant> invariants =
+                    packing.nets().get(configuration).configuration().invariants();
+            BitSet proven = new BitSet();
+            for (int index = 0; index < invariants.size(); index++) {
+                proven.set(
+                        index,
+                        packing.layout(configuration)
+                                .alwaysHolds(invariants.get(index).formula()));
+            }
+            provenInvariants.add(proven);
+        }
     }
 
     @Override
@@ -45,6 +61,6 @@ public final class PackedGraph implements StateGraph {
 
     @Override
     public Expander newExpander() {
-        return new BlockExpander(packing, kernels.stream().map(Supplier::get).toList());
+        return new BlockExpander(packing, kernels.stream().map(Supplier::get).toList(), provenInvariants);
     }
 }

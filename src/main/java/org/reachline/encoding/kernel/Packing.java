@@ -64,4 +64,10 @@ public final class Packing {
         layout(state.configuration()).unpack(states, start, state);
         return state;
     }
+
+    public State unpack(Block block, int index) {
+        long[] words = new long[words()];
+        block.copy(index, words, 0);
+        return unpack(words, 0);
+    }
 }

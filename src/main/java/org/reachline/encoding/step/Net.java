@@ -104,6 +104,16 @@ public final class Net {
         return timedPlaces.length == 0 && spontaneous.length == arcs.length && rules.firing() == Rules.Firing.SINGLE;
     }
 
+    /** Whether a transition passes its tests of unconnected conditions, which never change. */
+    public boolean mayPassTests(int transition) {
+        for (Transition.Test test : arcs[transition].tests()) {
+            if (test.place() == Transition.Test.NO_PLACE && !test.holds(new int[0])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns a transition and all that it may force, directly or not. */
     public BitSet cascade(int transition) {
         BitSet cascade = new BitSet();

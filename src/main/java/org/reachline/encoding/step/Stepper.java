@@ -42,6 +42,14 @@ public final class Stepper {
         return horizon;
     }
 
+    /** Visits the steps that one spontaneous transition starts alone. It is feasible with no wait. */
+    public void visitStepsOf(int starter, State state, StepVisitor visitor) {
+        builder.moveTo(state.marking(), state.clocks(), 0);
+        builder.push(starter);
+        builder.complete(visitor);
+        builder.pop();
+    }
+
     /**
      * Overwrites the arrays of {@code target} with the result of a step.
      *

@@ -1,0 +1,105 @@
+package org.reachline.encoding.field;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.encoding.hint.Footprint;
+import org.reachline.encoding.hint.Hints;
+import org.reachline.encoding.hint.Ranking;
+import org.reachline.encoding.kernel.MaskTable;
+import org.reachline.encoding.kernel.Packing;
+import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.step.Net;
+
+/**
+ * A place/transition net as tables. Firing a transition adds a constant to each word of a packed state. Immutable;
+ * callers do not change its arrays.
+ */
+final class NetTables {
+    private final FieldLayout layout;
+    private final Ranking ranking;
+    private final int words;
+    private final ImpliedWords implied;
+    private final boolean looksBack;
+    private final long[] deltas;
+    private final Bank[] banks;
+
+    /**
+     * The transitions of 64 neighbouring ranks.
+     *
+     * @param possible those that no test rules out for good
+     * @param moving those that change the state
+     * @param room allows those whose results fit
+     * @param skipped for each hint, those that it skips
+     */
+    record Bank(int firstRank, long possible, long moving, MaskTable[] enabling, MaskTable[] room, long[] skipped) {}
+
+    NetTables(Packing packing, int configuration, Ranking ranking) {
+        this.ranking = ranking;
+        Net net = packing.nets().get(configuration);
+        layout = (FieldLayout) packing.layout(configuration);
+        words = packing.words();
+        implied = new ImpliedWords(layout, words);
+        int hintBits = packing.frame().hintBits();
+        looksBack = ranking.size() <= 1 << hintBits
+                && IntStream.range(0, net.placeCount())
+                        .anyMatch(place -> layout.fieldOf(place) instanceof Field.Count count && count.width() > 1)
+                && !Boolean.getBoolean("nolook");
+        Hints hints = new Hints(net, ranking, hintBits, looksBack);
+        deltas = new long[ranking.size() * words];
+        banks = new Bank[ranking.maskWords()];
+        Arrays.setAll(banks, word -> bank(net, word, hints));
+    }
+
+    Ranking ranking() {
+        return ranking;
+    }
+
+    ImpliedWords implied() {
+        return implied;
+    }
+
+    /**
+     * Whether a hint skips only what was enabled in the predecessor. That pays where places hold several tokens, since
+     * the transition that put one there is then seldom what enabled the next. Each rank is then its own hint.
+     */
+    boolean looksBack() {
+        return looksBack;
+    }
+
+    /** Returns, for each rank, the words that turn a state with the hint 0 into its successor with its hint. */
+    long[] deltas() {
+        return deltas;
+    }
+
+    Bank[] banks() {
+        return banks;
+    }
+
+    private Bank bank(Net net, int word, Hints hints) {
+        Demands enabling = new Demands(layout, implied);
+        Demands room = new Demands(layout, implied);
+        long possible = 0;
+        long moving = 0;
+        int firstRank = word * Long.SIZE;
+        for (int rank = firstRank; rank < Math.min(firstRank + Long.SIZE, ranking.size()); rank++) {
+            long bit = 1L << rank;
+            possible |= net.mayPassTests(ranking.starter(rank)) ? bit : 0;
+            deltas[rank * words] = hints.of(rank);
+            for (Map.Entry<Integer, Footprint.Use> entry :
+                    ranking.footprint(rank).uses().entrySet()) {
+                int place = entry.getKey();
+                long change = entry.getValue().change();
+                enabling.add(
+                        bit, place, entry.getValue().least(), entry.getValue().most());
+                moving |= change == 0 ? 0 : bit;
+                Slot slot = layout.slotOf(place);
+                deltas[rank * words + slot.word()] += (change * layout.valueOfToken(place)) << slot.shift();
+                if (change > 0 && layout.fieldOf(place) instanceof Field.Count count && !count.proven()) {
+                    room.add(bit, place, 0, slot.mask() - change);
+                }
+            }
+        }
+        return new Bank(firstRank, possible, moving, enabling.tables(), room.tables(), hints.skipped(word));
+    }
+}

@@ -1,0 +1,30 @@
+package org.reachline.encoding.field;
+
+import org.reachline.encoding.hint.Hints;
+import org.reachline.encoding.hint.Ranking;
+import org.reachline.encoding.step.Net;
+
+/** Applies hints one step at a time. Immutable. */
+interface StepFilter {
+    /** What {@link #hintFor} returns for a step that need not be emitted. */
+    int SKIP = -1;
+
+    /** Skips nothing. */
+    StepFilter NONE = (_, _, _) -> 0;
+
+    /** Returns the hint for the result of a step out of a state with this hint, or {@link #SKIP}. */
+    int hintFor(int sourceHint, long wait, int starter);
+
+    static StepFilter of(Net net, Ranking ranking, int hintBits) {
+        Hints hints = new Hints(net, ranking, hintBits, false);
+        int[] ranks = new int[net.transitionCount()];
+        for (int rank = 0; rank < ranking.size(); rank++) {
+            ranks[ranking.starter(rank)] = rank;
+        }
+        return (sourceHint, wait, starter) -> {
+            int rank = ranks[starter];
+            boolean skipped = wait == 0 && (hints.skipped(rank / Long.SIZE)[sourceHint] >>> rank & 1) != 0;
+            return skipped ? SKIP : hints.of(rank);
+        };
+    }
+}

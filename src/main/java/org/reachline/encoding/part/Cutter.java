@@ -1,0 +1,94 @@
+package org.reachline.encoding.part;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.encoding.step.Net;
+import org.reachline.model.Instance;
+import org.reachline.space.Component;
+import org.reachline.space.GrowingSpace;
+import org.reachline.space.Spaces;
+
+/**
+ * Cuts a configuration into the largest instances whose spaces are small enough for tables. What it finds does not depend
+ * on what is stored. For one use by one thread.
+ */
+final class Cutter {
+    /** A space of up to this many states is built faster than it is fetched. */
+    private static final int TINY_STATES = 512;
+
+    /** An instance is not tried whole if the spaces of its pieces multiply to more than this. */
+    private static final double MAX_PRODUCT = 1 << 28;
+
+    private final Net net;
+    private final Spaces spaces;
+    private final long[] caps;
+
+    /** The caps on tokens serve for pieces that are too large without them. */
+    Cutter(Net net, Spaces spaces, long[] caps) {
+        this.net = net;
+        this.spaces = spaces;
+        this.caps = caps;
+    }
+
+    /** Returns pieces that cover the configuration, or nothing if one is too large however it is cut. */
+    Optional<List<Piece>> cut() {
+        return cutAll(net.configuration().instances());
+    }
+
+    private Optional<List<Piece>> cutAll(List<Instance> instances) {
+        List<Piece> pieces = new ArrayList<>();
+        for (Instance instance : instances) {
+            Optional<List<Piece>> found = cut(instance);
+            if (found.isEmpty()) {
+                return Optional.empty();
+            }
+            pieces.addAll(found.get());
+        }
+        return Optional.of(pieces);
+    }
+
+    private Optional<List<Piece>> cut(Instance instance) {
+        List<Instance> children = instance.children().isEmpty() ? Islands.of(net, instance) : instance.children();
+        if (instance.children().isEmpty() && children.size() == 1) {
+            Component component = componentOf(instance);
+            return complete(component, List.of()).or(() -> capped(component)).map(List::of);
+        }
+        return cutAll(children)
+                .map(pieces -> mayJoin(pieces)
+                        ? complete(componentOf(instance), pieces).map(List::of).orElse(pieces)
+                        : pieces);
+    }
+
+    private static boolean mayJoin(List<Piece> pieces) {
+        double product = 1;
+        for (Piece piece : pieces) {
+            product *= piece.complete() ? piece.part().size() : Double.POSITIVE_INFINITY;
+        }
+        return pieces.size() > 1 && product <= MAX_PRODUCT;
+    }
+
+    private Optional<Piece> complete(Component component, List<Piece> finer) {
+        long[] noCaps = new long[component.places().size()];
+        Arrays.fill(noCaps, Integer.MAX_VALUE);
+        GrowingPart tiny = new GrowingPart(component, new GrowingSpace(component), noCaps);
+        Optional<GrowingPart> part = tiny.close(TINY_STATES)
+                ? Optional.of(tiny)
+                : spaces.find(component, Part.MAX_STATES)
+                        .map(found -> new GrowingPart(component, new GrowingSpace(component, found.space()), noCaps))
+                        .filter(stored -> stored.close(Part.MAX_STATES));
+        return part.map(closed -> new Piece(closed, true, finer));
+    }
+
+    private Optional<Piece> capped(Component component) {
+        long[] localCaps =
+                component.places().stream().mapToLong(place -> caps[place]).toArray();
+        GrowingPart part = new GrowingPart(component, new GrowingSpace(component), localCaps);
+        return part.close(Part.MAX_STATES) ? Optional.of(new Piece(part, false, List.of())) : Optional.empty();
+    }
+
+    private Component componentOf(Instance instance) {
+        return Component.of(net.configuration(), List.of(instance), net.rules());
+    }
+}

@@ -1,0 +1,59 @@
+package org.reachline.encoding.part;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.model.State;
+
+/**
+ * Carries the states of one kept part across a switch. One thread uses it at a time.
+ *
+ * <p>The target's space is built for the target's wiring, so it may lack states that the source reaches under its own.
+ */
+final class Handover {
+    private final GrowingPart source;
+    private final GrowingPart target;
+    private final int[] sourcePlaces;
+    private final List<Integer> numbers = new ArrayList<>();
+
+    /** Takes, for each local place of the target, the local place of the source that it keeps. */
+    Handover(GrowingPart source, GrowingPart target, int[] sourcePlaces) {
+        this.source = source;
+        this.target = target;
+        this.sourcePlaces = sourcePlaces;
+    }
+
+    GrowingPart source() {
+        return source;
+    }
+
+    GrowingPart target() {
+        return target;
+    }
+
+    /** Adds to the target the states that the source, which is closed, has gained. */
+    void catchUp() {
+        for (int number = numbers.size(), size = source.size(); number < size; number++) {
+            numbers.add(source.isOverCap(number) ? 0 : target.number(carried(source.state(number))));
+        }
+    }
+
+    /** Returns the target's number of each state of the source. Both are closed. */
+    char[] table() {
+        char[] table = new char[numbers.size()];
+        for (int number = 0; number < table.length; number++) {
+            int carried = numbers.get(number);
+            table[number] = target.isOverCap(carried) ? Part.OUTGROWN : (char) carried;
+        }
+        return table;
+    }
+
+    private State carried(State state) {
+        int[] marking = new int[sourcePlaces.length];
+        long[] clocks = new long[sourcePlaces.length];
+        for (int place = 0; place < sourcePlaces.length; place++) {
+            marking[place] = state.marking()[sourcePlaces[place]];
+            clocks[place] = state.clocks()[sourcePlaces[place]];
+        }
+        return new State(0, marking, clocks);
+    }
+}

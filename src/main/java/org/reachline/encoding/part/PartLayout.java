@@ -1,0 +1,165 @@
+package org.reachline.encoding.part;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToLongFunction;
+import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.ChunkTable;
+import org.reachline.encoding.kernel.Layout;
+import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.step.Comparisons;
+import org.reachline.model.Formula;
+import org.reachline.model.State;
+
+/** Packs a configuration's state as the number of each part's local state. The declared marking is all zeros. Immutable. */
+final class PartLayout implements Layout {
+    private final List<Part> parts;
+    private final Slot[] slots;
+    private final int[] partOfPlace;
+    private final int[] localPlaces;
+    private final int[] owners;
+    private final int endBit;
+
+    /** The tokens of a place in each state of its part, made when a formula first needs them. */
+    private final Map<Integer, int[]> tokens = new ConcurrentHashMap<>();
+
+    /** Takes the parts' indexes from the lowest bits to the highest. */
+    PartLayout(List<Part> parts, int[] order, int firstBit) {
+        this.parts = parts;
+        partOfPlace = partOfPlace(parts);
+        localPlaces = new int[partOfPlace.length];
+        slots = new Slot[parts.size()];
+        owners = new int
+                [parts.stream().mapToInt(part -> part.transitions().size()).sum()];
+        Slot.Allocator allocator = new Slot.Allocator(firstBit);
+        for (int index : order) {
+            slots[index] = allocator.next(parts.get(index).width());
+            parts.get(index).transitions().forEach(transition -> owners[transition] = index);
+            int[] places = parts.get(index).places();
+            for (int local = 0; local < places.length; local++) {
+                localPlaces[places[local]] = local;
+            }
+        }
+        endBit = allocator.end();
+    }
+
+    /** Returns the index of the part that holds each place. */
+    static int[] partOfPlace(List<Part> parts) {
+        int[] owners =
+                new int[parts.stream().mapToInt(part -> part.places().length).sum()];
+        for (int index = 0; index < parts.size(); index++) {
+            for (int place : parts.get(index).places()) {
+                owners[place] = index;
+            }
+        }
+        return owners;
+    }
+
+    List<Part> parts() {
+        return parts;
+    }
+
+    Slot slot(int part) {
+        return slots[part];
+    }
+
+    int partOf(int place) {
+        return partOfPlace[place];
+    }
+
+    /** Returns the part that a transition belongs to. */
+    int ownerOf(int transition) {
+        return owners[transition];
+    }
+
+    /** Returns a place's index in its part. */
+    int local(int place) {
+        return localPlaces[place];
+    }
+
+    /** Returns a function of a part's state as one of its slot, whose spare values give {@code spare}. */
+    ChunkTable.Term term(int part, long spare, IntToLongFunction function) {
+        int size = parts.get(part).size();
+        return new ChunkTable.Term(slots[part], value -> value < size ? function.applyAsLong((int) value) : spare);
+    }
+
+    @Override
+    public int endBit() {
+        return endBit;
+    }
+
+    @Override
+    public boolean pack(State state, long[] states, int start) {
+        for (int index = 0; index < slots.length; index++) {
+            int[] places = parts.get(index).places();
+            int[] marking =
+                    Arrays.stream(places).map(place -> state.marking()[place]).toArray();
+            long[] clocks = Arrays.stream(places)
+                    .mapToLong(place -> state.clocks()[place])
+                    .toArray();
+            int number = parts.get(index).states().indexOf(new State(0, marking, clocks));
+            if (number < 0) {
+                return false;
+            }
+            slots[index].fill(states, start, number);
+        }
+        return true;
+    }
+
+    @Override
+    public void unpack(long[] states, int start, State state) {
+        for (int index = 0; index < slots.length; index++) {
+            unpack(index, (int) slots[index].read(states, start), state);
+        }
+    }
+
+    @Override
+    public void addTokens(int place, long factor, Block block, long[] sums) {
+        Slot slot = slots[partOf(place)];
+        int[] table = tokens.computeIfAbsent(place, this::tabulateTokens);
+        for (int index = 0, size = block.size(); index < size; index++) {
+            sums[index] += factor * table[(int) block.read(slot, index)];
+        }
+    }
+
+    /** Most invariants of a module speak of one part, and hold whatever is around it. */
+    @Override
+    public boolean alwaysHolds(Formula formula) {
+        Set<Integer> named = new HashSet<>();
+        Comparisons.forEach(formula, comparison -> {
+            comparison.left().places().forEach(place -> named.add(partOf(place)));
+            comparison.right().places().forEach(place -> named.add(partOf(place)));
+        });
+        if (named.size() != 1) {
+            return false;
+        }
+        int part = named.iterator().next();
+        State state = new State(0, new int[partOfPlace.length], new long[partOfPlace.length]);
+        for (int number = 0; number < parts.get(part).size(); number++) {
+            unpack(part, number, state);
+            if (!formula.holds(state.marking())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void unpack(int part, int number, State state) {
+        int[] places = parts.get(part).places();
+        State local = parts.get(part).states().get(number);
+        for (int place = 0; place < places.length; place++) {
+            state.marking()[places[place]] = local.marking()[place];
+            state.clocks()[places[place]] = local.clocks()[place];
+        }
+    }
+
+    private int[] tabulateTokens(int place) {
+        return parts.get(partOf(place)).states().stream()
+                .mapToInt(state -> state.marking()[local(place)])
+                .toArray();
+    }
+}

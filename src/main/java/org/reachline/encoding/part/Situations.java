@@ -1,0 +1,91 @@
+package org.reachline.encoding.part;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.ChunkTable;
+import org.reachline.encoding.step.Net;
+import org.reachline.model.State;
+import org.reachline.model.Transition;
+
+/**
+ * Sorts the states in which a spontaneous transition is feasible into situations, in each of which it starts the same
+ * steps. What decides is which of the transitions that it may force are feasible alone, and the tokens that several of
+ * them compete for. Immutable.
+ */
+final class Situations {
+    private final boolean contested;
+    private final ChunkTable[] tables;
+    private final long count;
+
+    Situations(Net net, PartLayout layout, int starter) {
+        SortedMap<Integer, List<ToIntFunction<State>>> features = new TreeMap<>();
+        Map<Integer, List<Long>> weights = new TreeMap<>();
+        net.cascade(starter).stream().forEach(index -> {
+            Transition transition = net.transition(index);
+            for (Transition.Take take : transition.takes()) {
+                weights.computeIfAbsent(take.place(), _ -> new ArrayList<>()).add((long) take.weight());
+            }
+            if (index != starter) {
+                Permit.of(transition, layout)
+                        .forEach((part, permit) -> features.computeIfAbsent(part, _ -> new ArrayList<>())
+                                .add(state -> permit.isGranted(state) ? 1 : 0));
+            }
+        });
+        weights.values().removeIf(takers -> takers.size() == 1);
+        weights.forEach((place, takers) -> {
+            long demand = takers.stream().mapToLong(Long::longValue).sum();
+            features.computeIfAbsent(layout.partOf(place), _ -> new ArrayList<>())
+                    .add(state -> (int) Math.min(state.marking()[layout.local(place)], demand));
+        });
+        contested = !weights.isEmpty();
+        List<ChunkTable.Term> terms = new ArrayList<>();
+        long product = 1;
+        for (Map.Entry<Integer, List<ToIntFunction<State>>> entry : features.entrySet()) {
+            int[] classes = classify(layout.parts().get(entry.getKey()).states(), entry.getValue());
+            long radix = product;
+            terms.add(layout.term(entry.getKey(), 0, state -> classes[state] * radix));
+            product = LongMath.saturatedMultiply(product, Ints.max(classes) + 1);
+        }
+        tables = ChunkTable.ofSummands(terms);
+        count = product;
+    }
+
+    /** Whether it may start several steps at once. If not, it starts exactly one. */
+    boolean contested() {
+        return contested;
+    }
+
+    /** Returns the number of situations, or {@link Long#MAX_VALUE} if they are too many to tell apart. */
+    long count() {
+        return count;
+    }
+
+    /** Returns the number of a state's situation. */
+    long of(Block block, int index) {
+        long situation = 0;
+        for (ChunkTable table : tables) {
+            situation += table.lookUp(block.column(table.slot().word())[index]);
+        }
+        return situation;
+    }
+
+    private static int[] classify(List<State> states, List<ToIntFunction<State>> features) {
+        int[] classes = new int[states.size()];
+        for (ToIntFunction<State> feature : features) {
+            Map<Long, Integer> refined = new HashMap<>();
+            for (int state = 0; state < classes.length; state++) {
+                long key = (long) feature.applyAsInt(states.get(state)) * Part.MAX_STATES + classes[state];
+                classes[state] = refined.computeIfAbsent(key, _ -> refined.size());
+            }
+        }
+        return classes;
+    }
+}

@@ -1,0 +1,134 @@
+package org.reachline.encoding.probe;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.reachline.encoding.step.Nets;
+import org.reachline.encoding.step.Successors;
+import org.reachline.model.State;
+
+/**
+ * Visits some reachable states and notes the most tokens seen in each place. Work is counted in places copied, so the
+ * results are the same on every machine. One thread uses it at a time.
+ */
+public final class Probe {
+    /** What making one successor costs, beside copying its places. */
+    private static final int EDGE_WORK = 16;
+
+    private static final int MAX_EDGES_IN_WALK = 1024;
+
+    /** A walk keeps its states, up to about this many places in all. */
+    private static final int MAX_PLACES_IN_WALK = 1 << 20;
+
+    private static final int FIRST_WALK_LENGTH = 32;
+
+    /** How strongly successive walks favour some transitions: from not at all to nearly strict priorities. */
+    private static final double[] BIASES = {0, 4, 40};
+
+    private final Nets nets;
+    private final Successors successors;
+    private final int[][] maxima;
+    private final SplittableRandom random = new SplittableRandom(0);
+
+    public Probe(Nets nets) {
+        this.nets = nets;
+        successors = new Successors(nets);
+        maxima = new int[nets.size()][];
+        Arrays.setAll(maxima, configuration -> nets.declared(configuration).marking());
+    }
+
+    /** Returns the most tokens seen or declared, for each configuration and place, in fresh arrays. */
+    public int[][] mostTokens() {
+        return Arrays.stream(maxima).map(int[]::clone).toArray(int[][]::new);
+    }
+
+    /** Searches breadth first from some states, and returns whether it saw all that they reach. */
+    public boolean exhaust(List<State> starts, long work) {
+        Set<State> seen = new HashSet<>(starts);
+        Deque<State> pending = new ArrayDeque<>(starts);
+        starts.forEach(this::note);
+        long workLeft = work;
+        while (!pending.isEmpty() && workLeft > 0) {
+            State state = pending.remove();
+            int limit = Ints.saturatedCast(workLeft / cost(state) + 1);
+            for (Successors.Edge edge : successors.of(state, limit)) {
+                workLeft -= cost(state);
+                if (seen.add(edge.target())) {
+                    note(edge.target());
+                    pending.add(edge.target());
+                }
+            }
+        }
+        return workLeft > 0;
+    }
+
+    /**
+     * Takes random walks of growing length from some states, and from where earlier walks ended.
+     *
+     * @throws NoVerdictException if that proves the task unbounded, or a place overflows
+     */
+    public void roam(List<State> starts, long work) {
+        Pumps pumps = new Pumps(nets);
+        State end = starts.getFirst();
+        long workLeft = work;
+        for (int round = 0; workLeft > 0; round++) {
+            State start = random.nextBoolean() ? end : starts.get(random.nextInt(starts.size()));
+            Walk walk = new Walk(nets, pumps, start);
+            // Each length gets about the same share of the work: long walks are rare.
+            int doublings = Integer.numberOfTrailingZeros(round / BIASES.length + 1);
+            long length =
+                    Math.min((long) FIRST_WALK_LENGTH << doublings << doublings, MAX_PLACES_IN_WALK / cost(start) + 1);
+            workLeft -= walk(walk, length, BIASES[round % BIASES.length], workLeft);
+            end = walk.end();
+        }
+    }
+
+    /** Returns the work spent, at least 1. */
+    private long walk(Walk walk, long length, double bias, long work) {
+        long taste = random.nextLong();
+        long spent = 0;
+        for (int taken = 0; taken < length && spent < work; taken++) {
+            List<Successors.Edge> edges = successors.of(walk.end(), MAX_EDGES_IN_WALK);
+            spent += (edges.size() + 1L) * cost(walk.end());
+            if (edges.isEmpty()) {
+                break;
+            }
+            Successors.Edge edge = choose(edges, taste, bias);
+            note(edge.target());
+            spent += walk.follow(edge);
+        }
+        return spent;
+    }
+
+    /** Takes the edge that scores highest in the walk's fixed liking for its transition or switch, plus noise. */
+    private Successors.Edge choose(List<Successors.Edge> edges, long taste, double bias) {
+        Successors.Edge best = edges.getFirst();
+        double bestScore = Double.NEGATIVE_INFINITY;
+        for (Successors.Edge edge : edges) {
+            double liking =
+                    new SplittableRandom(taste + ((long) edge.via() << Integer.SIZE) + edge.starter()).nextDouble();
+            double score = bias * liking + random.nextExponential();
+            if (score > bestScore) {
+                best = edge;
+                bestScore = score;
+            }
+        }
+        return best;
+    }
+
+    private void note(State state) {
+        int[] most = maxima[state.configuration()];
+        for (int place = 0; place < most.length; place++) {
+            most[place] = Math.max(most[place], state.marking()[place]);
+        }
+    }
+
+    private static int cost(State state) {
+        return state.marking().length + EDGE_WORK;
+    }
+}

@@ -1,0 +1,101 @@
+package org.reachline.encoding.structure;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import org.reachline.model.Transition;
+
+/** Covers the safe places with groups in which no two are marked at once, grown along the ways that a token moves. */
+final class Groups {
+    /** Keeps the table of a group small. */
+    private static final int MAX_SIZE = 1023;
+
+    private final Concurrency concurrency;
+    private final Flow flow;
+    private final int[][] links;
+
+    private Groups(Concurrency concurrency) {
+        this.concurrency = concurrency;
+        flow = concurrency.live();
+        List<Set<Integer>> neighbours = new ArrayList<>();
+        for (int place = 0; place < flow.placeCount(); place++) {
+            neighbours.add(new TreeSet<>());
+        }
+        for (Flow.Arcs transition : flow.transitions()) {
+            for (Transition.Take take : transition.takes()) {
+                for (Transition.Put put : transition.puts()) {
+                    neighbours.get(take.place()).add(put.place());
+                    neighbours.get(put.place()).add(take.place());
+                }
+            }
+        }
+        links = neighbours.stream().map(Ints::toArray).toArray(int[][]::new);
+    }
+
+    static List<Structure.Group> find(Concurrency concurrency) {
+        return new Groups(concurrency).cover();
+    }
+
+    /** Takes the largest group first. A seed's group rarely grows as others are taken, so old sizes serve as bounds. */
+    private List<Structure.Group> cover() {
+        BitSet uncovered = concurrency.safePlaces();
+        Queue<Candidate> candidates = new PriorityQueue<>(
+                Comparator.comparingInt(Candidate::size).reversed().thenComparingInt(Candidate::seed));
+        uncovered.stream()
+                .forEach(seed ->
+                        candidates.add(new Candidate(seed, grow(seed, uncovered).size())));
+        List<Structure.Group> groups = new ArrayList<>();
+        while (!candidates.isEmpty()) {
+            Candidate candidate = candidates.remove();
+            if (uncovered.get(candidate.seed())) {
+                List<Integer> places = grow(candidate.seed(), uncovered);
+                if (places.size() < candidate.size()) {
+                    candidates.add(new Candidate(candidate.seed(), places.size()));
+                } else {
+                    places.forEach(uncovered::clear);
+                    groups.add(new Structure.Group(Ints.toArray(places), !alwaysMarked(places)));
+                }
+            }
+        }
+        return groups;
+    }
+
+    private record Candidate(int seed, int size) {}
+
+    private List<Integer> grow(int seed, BitSet uncovered) {
+        BitSet fitting = (BitSet) uncovered.clone();
+        BitSet linked = new BitSet();
+        List<Integer> places = new ArrayList<>();
+        for (int next = seed; next >= 0 && places.size() < MAX_SIZE; ) {
+            places.add(next);
+            fitting.clear(next);
+            fitting.andNot(concurrency.partners(next));
+            for (int neighbour : links[next]) {
+                linked.set(neighbour);
+            }
+            linked.and(fitting);
+            next = linked.isEmpty() ? fitting.nextSetBit(0) : linked.nextSetBit(0);
+        }
+        return places;
+    }
+
+    private boolean alwaysMarked(List<Integer> places) {
+        Set<Integer> members = Set.copyOf(places);
+        for (Flow.Arcs transition : flow.transitions()) {
+            boolean takes = false;
+            for (Transition.Take take : transition.takes()) {
+                takes |= members.contains(take.place());
+            }
+            if (takes && transition.puts().stream().noneMatch(put -> members.contains(put.place()))) {
+                return false;
+            }
+        }
+        return places.stream().anyMatch(place -> flow.declared()[place] > 0);
+    }
+}

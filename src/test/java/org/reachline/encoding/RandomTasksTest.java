@@ -1,0 +1,88 @@
+package org.reachline.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.reachline.encoding.field.FieldGraphs;
+import org.reachline.encoding.part.PartGraphs;
+import org.reachline.encoding.probe.Probe;
+import org.reachline.encoding.step.Nets;
+import org.reachline.graph.StateGraph;
+import org.reachline.space.Spaces;
+import org.reachline.store.Store;
+import org.reachline.task.Task;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
+
+/** Every way to pack a task must agree with the plain interpreter, in whatever order states are expanded. */
+class RandomTasksTest {
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 250);
+
+    @Test
+    void theChosenEncodingAgrees() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Task task = RandomModels.task(seed);
+            PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
+            GraphSearch.run(task, graphs, graphs.chooseEncoding()).assertAgreesWithInterpreter(task, "seed " + seed);
+        }
+    }
+
+    @Test
+    void compactFieldsAgree() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Task task = RandomModels.task(seed);
+            StateGraph graph = new FieldGraphs(new Nets(task)).compact(widths(task, seed % 2 == 0 ? 0 : 13));
+            GraphSearch.run(task, graph, seed).assertAgreesWithInterpreter(task, "seed " + seed);
+        }
+    }
+
+    @Test
+    void netTablesAgree() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Task task = RandomNets.task(seed);
+            StateGraph graph = new FieldGraphs(new Nets(task)).compact(widths(task, seed % 3 == 0 ? 13 : 0));
+            if (PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).isPresent()) {
+                GraphSearch.run(task, graph, seed).assertAgreesWithInterpreter(task, "seed " + seed);
+            }
+        }
+    }
+
+    @Test
+    void componentTablesAgree() {
+        int tabled = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Task task = RandomModels.task(seed);
+            Optional<PartGraphs.Found> found =
+                    new PartGraphs(new Nets(task), new Spaces(Store.NONE)).find(widths(task, 0));
+            if (found.isPresent()) {
+                tabled++;
+                GraphSearch.run(task, found.get().graph(), seed).assertAgreesWithInterpreter(task, "seed " + seed);
+            }
+        }
+        assertThat(tabled).isGreaterThan(SEEDS / 3);
+    }
+
+    @Test
+    void encodingsThatStartTooNarrowAreWidened() {
+        for (int seed = 0; seed < SEEDS / 5; seed++) {
+            Task task = seed % 2 == 0 ? RandomModels.task(seed) : RandomNets.task(seed);
+            if (PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).isPresent()) {
+                byte[] narrow = new Encoding(false, 0, Widths.exact(new Probe(new Nets(task)))).toBytes();
+                GraphSearch.run(task, new PackedGraphs(task, Store.NONE), narrow)
+                        .assertAgreesWithInterpreter(task, "seed " + seed);
+            }
+        }
+    }
+
+    /** Returns widths that fit every reachable state, with some bits to spare. */
+    private static int[][] widths(Task task, int spareBits) {
+        Nets nets = new Nets(task);
+        Probe probe = new Probe(nets);
+        probe.exhaust(task.entries().stream().map(nets::declared).toList(), Long.MAX_VALUE / 2);
+        return Arrays.stream(Widths.exact(probe))
+                .map(row -> Arrays.stream(row).map(width -> width + spareBits).toArray())
+                .toArray(int[][]::new);
+    }
+}

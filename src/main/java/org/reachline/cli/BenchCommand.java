@@ -68,7 +68,10 @@ final class BenchCommand {
         @Option(names = "--save", description = "Add the answers that the file lacks, for later runs to compare with.")
         private boolean save;
 
-        @Parameters(index = "1..*", paramLabel = "CHECK_OPTION", description = "After --, further options for check.")
+        @Option(
+                names = "--with",
+                paramLabel = "OPTION",
+                description = "A further option for check, as in --with=--spread=16.")
         private List<String> checkOptions = new ArrayList<>();
 
         Setup setup() {

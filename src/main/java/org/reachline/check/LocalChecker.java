@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.Sources;
@@ -27,7 +28,7 @@ public final class LocalChecker implements AutoCloseable {
     private static final int OPEN_JOBS_PER_THREAD = 4;
 
     private final Planner planner;
-    private final LocalExplorers explorers;
+    private final LocalExplorer explorer;
     private final LocalRunner runner;
     private final TaskRunner sharedRuns;
     private final ExecutorService drivers;
@@ -44,8 +45,8 @@ public final class LocalChecker implements AutoCloseable {
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = new MemoryPool(memoryBytes);
         planner = new Planner(store, memory, threads);
-        explorers = new LocalExplorers(data.resolve("checkpoints"), memory, store);
-        runner = new LocalRunner(planner, explorers, threads, this::hasSeveralJobs);
+        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new CanonicalTasks(store));
+        runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new ThreadPoolExecutor(
@@ -83,7 +84,7 @@ public final class LocalChecker implements AutoCloseable {
         unfinished.forEach(Job::cancel);
         drivers.close();
         runner.close();
-        explorers.close();
+        explorer.close();
         planner.close();
     }
 

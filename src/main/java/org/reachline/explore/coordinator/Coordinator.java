@@ -70,7 +70,13 @@ public final class Coordinator extends Actor implements Exploration {
                 .mapToInt(pointer -> pointer.generation() + 1)
                 .max()
                 .orElse(0);
-        return new Plan(assignment.attempt(), generation, assignment.task(), assignment.members(), assignment.spares());
+        return new Plan(
+                assignment.attempt(),
+                generation,
+                assignment.task(),
+                assignment.options().reuse(),
+                assignment.members(),
+                assignment.spares());
     }
 
     @Override

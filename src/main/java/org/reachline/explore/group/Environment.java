@@ -2,9 +2,8 @@ package org.reachline.explore.group;
 
 import java.util.function.Consumer;
 import org.reachline.explore.message.Envelope;
-import org.reachline.graph.StateGraphs;
+import org.reachline.graph.TaskSource;
 import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
 import org.reachline.transport.Peer;
 
 /** All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it. */
@@ -22,9 +21,7 @@ public interface Environment {
 
     Limits limits();
 
-    Task decode(byte[] task);
-
-    StateGraphs graphs(Task task);
+    TaskSource tasks();
 
     /** Drives an actor until it ends, and then runs {@code afterwards}. */
     void spawn(String name, Actor actor, Runnable afterwards);

@@ -48,14 +48,14 @@ public final class Session {
 
     public synchronized Task task() {
         if (task == null) {
-            task = environment.decode(group.plan().task());
+            task = environment.tasks().decode(group.plan().task());
         }
         return task;
     }
 
     public synchronized StateGraphs graphs() {
         if (graphs == null) {
-            graphs = environment.graphs(task());
+            graphs = environment.tasks().graphs(task(), group.plan().reuse());
         }
         return graphs;
     }

@@ -59,7 +59,7 @@ public final class Cursor {
 
     /** Forgets all that is queued. */
     void clear() {
-        ahead.forEach(Cursor::unpin);
+        ahead.forEach(this::unpin);
         ahead.clear();
         remaining = 0;
     }
@@ -82,10 +82,10 @@ public final class Cursor {
         }
     }
 
-    private static void unpin(Stretch stretch) {
+    private void unpin(Stretch stretch) {
         if (stretch.pinned) {
             stretch.segment.pins--;
-            stretch.segment.evictIfIdle();
+            files.evictIfIdle(stretch.segment);
         }
     }
 

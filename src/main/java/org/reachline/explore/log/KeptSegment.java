@@ -33,10 +33,8 @@ final class KeptSegment {
         return "segment-" + attempt + "-" + Long.toHexString(number);
     }
 
-    /** Drops the content if no cursor needs it and it can be read again. */
-    void evictIfIdle() {
-        if (pins == 0 && (written || !holders.isEmpty())) {
-            content = null;
-        }
+    /** Whether the content can be read again if it is dropped. */
+    boolean inFiles() {
+        return written || !holders.isEmpty();
     }
 }

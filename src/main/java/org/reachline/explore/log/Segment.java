@@ -23,9 +23,10 @@ public final class Segment {
     private long[] states;
     private int count;
 
-    Segment(Shape shape, int expectedStates) {
+    /** Makes an empty segment, in an array that it may outgrow. */
+    Segment(Shape shape, long[] states) {
         this.shape = shape;
-        states = new long[expectedStates * shape.words()];
+        this.states = states;
     }
 
     public long[] states() {
@@ -70,10 +71,10 @@ public final class Segment {
         return bytes.array();
     }
 
-    static Segment fromBytes(Shape shape, byte[] stored) {
+    static Segment fromBytes(Shape shape, byte[] stored, long[] room) {
         ByteBuffer bytes = ByteBuffer.wrap(stored);
         int count = bytes.getInt();
-        Segment segment = new Segment(shape, count);
+        Segment segment = new Segment(shape, room);
         segment.count = count;
         for (int runs = bytes.getInt(); runs > 0; runs--) {
             segment.runs.add(new Run(bytes.getInt(), new Slice(bytes.getLong(), bytes.getInt(), bytes.getInt())));

@@ -31,6 +31,8 @@ final class SegmentFiles {
     private final Consumer<Note> notes;
     private final Deque<KeptSegment> toSecure = new ArrayDeque<>();
     private final List<Peer> copyTargets;
+    // Segments live just long enough to be copied by the garbage collector, so their arrays are used again.
+    private final Deque<long[]> spareArrays = new ArrayDeque<>();
     private int writes;
     private boolean securing;
     private long nextSecureNanos;
@@ -50,6 +52,25 @@ final class SegmentFiles {
         return writes >= MAX_WRITES;
     }
 
+    /** Returns an array that holds a full segment. */
+    long[] takeArray() {
+        return spareArrays.isEmpty() ? new long[fullWords()] : spareArrays.pop();
+    }
+
+    private int fullWords() {
+        return Math.max(shape.words(), session.environment().limits().segmentWords());
+    }
+
+    /** Drops a segment's content if no cursor needs it and it can be read again. */
+    void evictIfIdle(KeptSegment segment) {
+        if (segment.content != null && segment.pins == 0 && segment.inFiles()) {
+            if (segment.content.states().length >= fullWords() && spareArrays.size() < MAX_WRITES) {
+                spareArrays.push(segment.content.states());
+            }
+            segment.content = null;
+        }
+    }
+
     void write(KeptSegment segment) {
         writes++;
         worker.await(
@@ -60,7 +81,7 @@ final class SegmentFiles {
                 _ -> {
                     writes--;
                     segment.written = true;
-                    segment.evictIfIdle();
+                    evictIfIdle(segment);
                 },
                 error -> worker.post(Message.Failure.of(error)));
     }
@@ -70,11 +91,11 @@ final class SegmentFiles {
         if (segment.content == null && !segment.loading) {
             segment.loading = true;
             worker.await(
-                    read(segment).thenApply(bytes -> Segment.fromBytes(shape, bytes)),
-                    content -> {
+                    read(segment),
+                    bytes -> {
                         segment.loading = false;
-                        segment.content = content;
-                        segment.evictIfIdle();
+                        segment.content = Segment.fromBytes(shape, bytes, takeArray());
+                        evictIfIdle(segment);
                     },
                     _ -> notes.accept(new Note.Lost(segment.number)));
         }
@@ -94,7 +115,7 @@ final class SegmentFiles {
         KeptSegment segment = toSecure.peek();
         if (segment == null
                 || securing
-                || (!segment.written && segment.holders.isEmpty())
+                || !segment.inFiles()
                 || session.environment().nanoTime() - nextSecureNanos < 0) {
             return;
         }

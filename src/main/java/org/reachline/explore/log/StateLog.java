@@ -121,7 +121,7 @@ public final class StateLog {
     private KeptSegment openSegment() {
         if (open == null) {
             open = new KeptSegment(segmentNumbers.getAsLong(), session.attempt());
-            open.content = new Segment(shape, segments.isEmpty() ? 0 : segmentStates);
+            open.content = new Segment(shape, segments.isEmpty() ? new long[0] : files.takeArray());
             segments.put(open.number, open);
         }
         return open;
@@ -157,7 +157,7 @@ public final class StateLog {
                 .map(segment -> segment.content)
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(Segment::count))
-                .orElseGet(() -> new Segment(shape, 0));
+                .orElseGet(() -> new Segment(shape, new long[0]));
         int words = shape.words();
         int count = Math.min(wanted, source.count());
         long[] sample = new long[count * words];

@@ -10,4 +10,5 @@ import org.reachline.transport.Peer;
  * @param generation is greater than that of every checkpoint the attempt may continue
  * @param spares nodes outside the group that may keep copies
  */
-public record Plan(long attempt, int generation, byte[] task, List<Assignment.Member> members, List<Peer> spares) {}
+public record Plan(
+        long attempt, int generation, byte[] task, boolean reuse, List<Assignment.Member> members, List<Peer> spares) {}

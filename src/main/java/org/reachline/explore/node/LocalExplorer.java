@@ -15,19 +15,17 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.graph.StateGraphs;
+import org.reachline.graph.TaskSource;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
-import org.reachline.task.Task;
 import org.reachline.task.Work;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +42,10 @@ public final class LocalExplorer implements AutoCloseable {
     private @Nullable FileChannel locks;
     private long lastAttempt;
 
-    public LocalExplorer(
-            Path folder, MemoryPool memory, Function<byte[], Task> decode, Function<Task, StateGraphs> graphs) {
+    public LocalExplorer(Path folder, MemoryPool memory, TaskSource tasks) {
         this.folder = folder;
         folders = new RunFolders(folder);
-        node = new NodeExplorer(new NoLinks(), folder, memory, decode, graphs);
+        node = new NodeExplorer(new NoLinks(), folder, memory, tasks);
     }
 
     /** Starts or resumes exploring a task. Its files are deleted when it ends, unless it is suspended. */

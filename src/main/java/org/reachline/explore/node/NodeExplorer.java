@@ -7,7 +7,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -17,10 +16,9 @@ import org.reachline.explore.group.Environment;
 import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Envelope;
-import org.reachline.graph.StateGraphs;
+import org.reachline.graph.TaskSource;
 import org.reachline.store.Cbor;
 import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
@@ -32,22 +30,15 @@ public final class NodeExplorer implements Explorer {
     private final Transport transport;
     private final RunFolders folders;
     private final MemoryPool memory;
-    private final Function<byte[], Task> decode;
-    private final Function<Task, StateGraphs> graphs;
+    private final TaskSource tasks;
     private final ExecutorService disk = Executors.newFixedThreadPool(
             DISK_THREADS, Thread.ofPlatform().daemon().name("explore-disk-", 0).factory());
     private final Host host = new Host(new Node());
 
-    public NodeExplorer(
-            Transport transport,
-            Path folder,
-            MemoryPool memory,
-            Function<byte[], Task> decode,
-            Function<Task, StateGraphs> graphs) {
+    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, TaskSource tasks) {
         this.transport = transport;
         this.memory = memory;
-        this.decode = decode;
-        this.graphs = graphs;
+        this.tasks = tasks;
         folders = new RunFolders(folder);
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
         transport.serve(
@@ -121,13 +112,8 @@ public final class NodeExplorer implements Explorer {
         }
 
         @Override
-        public Task decode(byte[] task) {
-            return decode.apply(task);
-        }
-
-        @Override
-        public StateGraphs graphs(Task task) {
-            return graphs.apply(task);
+        public TaskSource tasks() {
+            return tasks;
         }
 
         @Override

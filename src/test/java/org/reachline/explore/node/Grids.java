@@ -3,12 +3,11 @@ package org.reachline.explore.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.canonical.CanonicalTask;
-import org.reachline.encoding.PackedGraphs;
-import org.reachline.graph.StateGraphs;
+import org.reachline.check.CanonicalTasks;
+import org.reachline.graph.TaskSource;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Outcome;
@@ -17,8 +16,7 @@ import org.reachline.testing.Models;
 
 /** Tasks of a known size: counters that run down independently, and deadlock when all have. */
 final class Grids {
-    static final Function<byte[], Task> DECODE = CanonicalTask::decode;
-    static final Function<Task, StateGraphs> GRAPHS = task -> new PackedGraphs(task, Store.NONE);
+    static final TaskSource TASKS = new CanonicalTasks(Store.NONE);
 
     private Grids() {}
 

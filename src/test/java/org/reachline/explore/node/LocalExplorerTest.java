@@ -28,7 +28,7 @@ class LocalExplorerTest {
     private final MemoryPool memory = new MemoryPool(1 << 28);
 
     private LocalExplorer explorer(MemoryPool pool) {
-        return new LocalExplorer(folder, pool, Grids.DECODE, Grids.GRAPHS);
+        return new LocalExplorer(folder, pool, Grids.TASKS);
     }
 
     @Test

@@ -45,11 +45,7 @@ class NodeExplorerTest {
             nodes.computeIfAbsent(
                     name,
                     _ -> new NodeExplorer(
-                            network.join(name),
-                            folder.resolve(name),
-                            new MemoryPool(1 << 28),
-                            Grids.DECODE,
-                            Grids.GRAPHS));
+                            network.join(name), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
         }
         List<Assignment.Member> members = Stream.of(names)
                 .map(name -> new Assignment.Member(MemoryNetwork.peer(name), 1))

@@ -9,13 +9,14 @@ import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.node.Host;
 import org.reachline.graph.StateGraphs;
+import org.reachline.graph.TaskSource;
 import org.reachline.store.Cbor;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
 
 /** One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time. */
-final class SimulatedNode implements Environment {
+final class SimulatedNode implements Environment, TaskSource {
     private static final int STEP_MILLIS = 8;
     private static final int NETWORK_MILLIS = 40;
     private static final int STRAGGLER_MILLIS = 4000;
@@ -114,7 +115,12 @@ final class SimulatedNode implements Environment {
     }
 
     @Override
-    public StateGraphs graphs(Task task) {
+    public TaskSource tasks() {
+        return this;
+    }
+
+    @Override
+    public StateGraphs graphs(Task task, boolean reuse) {
         return world.graphs;
     }
 

@@ -55,8 +55,18 @@ final class Reachability {
 
     private void extend(Mode mode) {
         Forest.Root all = moments.get(mode.index());
-        int strategy = Integer.getInteger("s", 3);
+        int strategy = Integer.getInteger("s", 4);
+        var closing = new org.reachline.compose.diagram.TimeSaturation(forest, mode.saturation());
         int rounds = 0;
+        if (strategy == 4) {
+            all.set(closing.close(
+                    forest.union(all.get(), mode.saturation().close(entered(mode))),
+                    all.get(),
+                    mode.dynamics().tick()));
+            if (Boolean.getBoolean("v"))
+                System.err.println("moments " + task.counter.size(all.get()) + " work " + forest.meter.work());
+            return;
+        }
         try (Forest.Root wave = forest.hold(mode.saturation().close(entered(mode)))) {
             while (true) {
                 int before = all.get();

@@ -7,6 +7,7 @@ import java.util.List;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Rules;
+import org.reachline.model.State;
 
 /**
  * Some basic instances, cut out of a configuration. Its places, transitions and inputs stand in a canonical order, so
@@ -64,6 +65,16 @@ public final class Component {
 
     public List<Input> inputs() {
         return inputs;
+    }
+
+    /** Whether the declared state stays as it is until an input changes it: no clock runs, and nothing fires unasked. */
+    public boolean startsAtRest() {
+        State declared = net.declared();
+        return net.later(declared, 1).equals(declared)
+                && net.transitions().stream()
+                        .noneMatch(transition -> transition.spontaneous()
+                                && transition.conditions().isEmpty()
+                                && transition.enabled(declared));
     }
 
     LocalNet net() {

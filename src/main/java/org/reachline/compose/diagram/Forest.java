@@ -33,6 +33,7 @@ public final class Forest {
     private int[] stack = new int[0];
     private int stackSize;
     private long liveBytes;
+    private long nextTidyBytes;
 
     /** Keeps a set valid across collections until it is closed. */
     public final class Root implements AutoCloseable {
@@ -125,14 +126,20 @@ public final class Forest {
     /** Drops the sets that no root holds, if that is worth the time. */
     public void tidy() {
         long bytes = nodes.usedBytes();
+        if (bytes < nextTidyBytes) {
+            return;
+        }
+        nextTidyBytes = bytes + (1 << 20);
         boolean cramped = bytes > 2 * liveBytes && 4 * bytes > meter.headroom();
         if (cramped || bytes > Math.max(TIDY_FROM_BYTES, GARBAGE_RATIO * liveBytes)) {
             Nodes old = nodes;
             nodes = new Nodes(meter);
             roots.forEach(root -> root.set(rescue(old, root.get())));
+            builders.subList(0, openBuilders).forEach(builder -> builder.replaceAll(child -> rescue(old, child)));
             old.free();
             cache.clear();
             liveBytes = nodes.usedBytes();
+            nextTidyBytes = liveBytes;
             if (Boolean.getBoolean("v"))
                 System.err.println("gc " + (bytes >> 10) + " -> " + (liveBytes >> 10) + " KiB, nodes " + nodes.count());
         }

@@ -1,6 +1,8 @@
 package org.reachline.compose.diagram;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** A node under construction. It takes edges in any order, and queues the values whose child has grown. */
 final class NodeBuilder {
@@ -25,7 +27,24 @@ final class NodeBuilder {
     }
 
     int child(int value) {
-        return children[value];
+        return value < children.length ? children[value] : Forest.EMPTY;
+    }
+
+    IntStream children() {
+        return Arrays.stream(children).filter(child -> child != Forest.EMPTY);
+    }
+
+    /** Gives a value a child that is not empty, in place of the one it has. */
+    void replace(int value, int set) {
+        if (child(value) == Forest.EMPTY) {
+            add(value, set);
+        } else {
+            children[value] = set;
+        }
+    }
+
+    void replaceAll(IntUnaryOperator replacement) {
+        Arrays.setAll(children, value -> replacement.applyAsInt(children[value]));
     }
 
     /** Unites a set with the value's child, and returns whether that grew. */

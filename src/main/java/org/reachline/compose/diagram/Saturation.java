@@ -79,7 +79,7 @@ public final class Saturation {
         return forest.cache.put(closing, set, 0, fixpoint(result, level));
     }
 
-    private int closedImage(int set, Relation relation, int level) {
+    int closedImage(int set, Relation relation, int level) {
         if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
             return set;
         }
@@ -99,6 +99,17 @@ public final class Saturation {
         return forest.cache.put(operation, set, 0, fixpoint(result, level));
     }
 
+    /** Applies a level's relation to one value of a node under construction, and queues the values that grow. */
+    void fire(NodeBuilder result, int value, int level) {
+        Relation relation = byLevel[level];
+        if (relation != null) {
+            forest.meter.spend(1);
+            for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
+                add(result, arc.target, closedImage(result.child(value), arc.below, level + 1), level);
+            }
+        }
+    }
+
     private void add(NodeBuilder result, int value, int set, int level) {
         if (result.add(value, set) && byLevel[level] != null) {
             result.enqueue(value);
@@ -106,17 +117,11 @@ public final class Saturation {
     }
 
     private int fixpoint(NodeBuilder result, int level) {
-        Relation relation = byLevel[level];
-        if (relation != null) {
-            for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
-                forest.meter.spend(1);
-                for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
-                    add(result, arc.target, closedImage(result.child(value), arc.below, level + 1), level);
-                }
-            }
+        for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
+            fire(result, value, level);
         }
         int node = forest.finish(result);
-        if (level <= highestLevel && node != Forest.EMPTY) {
+        if (level <= highestLevel && node != Forest.EMPTY && !Boolean.TRUE) {
             highestLevel = level;
             highestNode = node;
         }

@@ -58,7 +58,14 @@ public final class ComponentLayouts {
 
     private List<Layout> layouts() {
         kinship.topLevel().forEach(this::divide);
-        int[] order = LinearOrder.of(families.size(), signals());
+        List<Hypergraph.Layer> graphs = IntStream.range(
+                        0, model.configurations().size())
+                .mapToObj(this::signals)
+                .toList();
+        int[] order = LinearOrder.of(new Hypergraph(families.size(), graphs));
+        if (lean(order) < 0) {
+            Ints.reverse(order);
+        }
         if (Boolean.getBoolean("rev")) {
             Ints.reverse(order);
         }
@@ -93,36 +100,47 @@ public final class ComponentLayouts {
         families.add(parts);
     }
 
-    /** Returns a pair of families for each signal between them. */
-    private List<int[]> signals() {
-        List<int[]> signals = new ArrayList<>();
-        for (int configuration = 0; configuration < model.configurations().size(); configuration++) {
-            Configuration net = model.configurations().get(configuration);
-            int[] ofPlace = new int[net.places().size()];
-            int[] ofTransition = new int[net.transitions().size()];
-            Map<Integer, Component> present = new LinkedHashMap<>();
-            for (int family = 0; family < families.size(); family++) {
-                for (Part part : families.get(family)) {
-                    if (part.site().configuration() == configuration) {
-                        present.put(family, part.component());
-                    }
+    /** Returns the families that a configuration has, with a pair of them for each signal. */
+    private Hypergraph.Layer signals(int configuration) {
+        Configuration net = model.configurations().get(configuration);
+        int[] ofPlace = new int[net.places().size()];
+        int[] ofTransition = new int[net.transitions().size()];
+        Map<Integer, Component> present = new LinkedHashMap<>();
+        for (int family = 0; family < families.size(); family++) {
+            for (Part part : families.get(family)) {
+                if (part.site().configuration() == configuration) {
+                    present.put(family, part.component());
                 }
             }
-            present.forEach((family, component) -> {
-                component.places().forEach(place -> ofPlace[place] = family);
-                component.transitions().forEach(transition -> ofTransition[transition] = family);
-            });
-            present.forEach((family, component) -> component.inputs().stream()
-                    .flatMap(input -> switch (input) {
-                        case Input.Event event ->
-                            event.drivers().stream()
-                                    .map(driver -> ofTransition[driver])
-                                    .distinct();
-                        case Input.Condition condition -> Stream.of(ofPlace[condition.place()]);
-                    })
-                    .forEach(source -> signals.add(new int[] {source, family})));
         }
-        return signals;
+        present.forEach((family, component) -> {
+            component.places().forEach(place -> ofPlace[place] = family);
+            component.transitions().forEach(transition -> ofTransition[transition] = family);
+        });
+        List<int[]> signals = new ArrayList<>();
+        present.forEach((family, component) -> component.inputs().stream()
+                .flatMap(input -> switch (input) {
+                    case Input.Event event ->
+                        event.drivers().stream()
+                                .map(driver -> ofTransition[driver])
+                                .distinct();
+                    case Input.Condition condition -> Stream.of(ofPlace[condition.place()]);
+                })
+                .forEach(source -> signals.add(new int[] {source, family})));
+        return new Hypergraph.Layer(present.keySet(), signals);
+    }
+
+    /** Positive if the components that are busy from the start lie low, so that those above them can stand still. */
+    private long lean(int[] order) {
+        long lean = 0;
+        for (int position = 0; position < order.length; position++) {
+            for (Part part : families.get(order[position])) {
+                if (!part.component().startsAtRest()) {
+                    lean += 2L * position - (order.length - 1);
+                }
+            }
+        }
+        return lean;
     }
 
     private Layout layout(int configuration, int[] order) {

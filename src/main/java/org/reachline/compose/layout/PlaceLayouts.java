@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Configuration;
@@ -35,7 +37,10 @@ public final class PlaceLayouts {
         }
         List<int[]> edges =
                 net.transitions().stream().map(PlaceLayouts::touched).toList();
-        int[] order = LinearOrder.of(net.places().size(), edges);
+        int[] order = LinearOrder.of(new Hypergraph(
+                net.places().size(),
+                List.of(new Hypergraph.Layer(
+                        IntStream.range(0, net.places().size()).boxed().collect(Collectors.toSet()), edges))));
         if (lean(order, edges) < 0 != Boolean.getBoolean("rev")) {
             Ints.reverse(order);
         }
@@ -58,7 +63,7 @@ public final class PlaceLayouts {
 
     /** Positive if transitions start lower in this order than in its reverse, which suits saturation. */
     private static long lean(int[] order, List<int[]> edges) {
-        int[] positions = LinearOrder.positions(order);
+        int[] positions = Arrangement.positions(order);
         return edges.stream()
                 .filter(edge -> edge.length > 0)
                 .map(edge -> Arrays.stream(edge).map(place -> positions[place]).summaryStatistics())

@@ -1,0 +1,99 @@
+package org.reachline.compose.layout;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Vertices that must share one order, with edges that should span few places in it. The edges come in layers, one for
+ * each configuration, and a span counts only the vertices that the edge's layer has. Immutable.
+ */
+final class Hypergraph {
+    final int size;
+    final List<Layer> layers;
+    final List<Edge> edges = new ArrayList<>();
+    final Edge[][] incident;
+
+    /** Each edge lists different vertices of the layer; a repeated edge weighs more. */
+    record Layer(Set<Integer> vertices, List<int[]> edges) {}
+
+    record Edge(int layer, int[] vertices, int weight) {}
+
+    Hypergraph(int size, List<Layer> layers) {
+        this.size = size;
+        this.layers = layers;
+        for (int index = 0; index < layers.size(); index++) {
+            int layer = index;
+            Map<List<Integer>, Integer> weights = new LinkedHashMap<>();
+            layers.get(layer).edges().stream()
+                    .filter(edge -> edge.length > 1)
+                    .forEach(edge ->
+                            weights.merge(Arrays.stream(edge).sorted().boxed().toList(), 1, Integer::sum));
+            weights.forEach((vertices, weight) -> edges.add(new Edge(layer, Ints.toArray(vertices), weight)));
+        }
+        int[] degrees = new int[size];
+        edges.forEach(edge -> Arrays.stream(edge.vertices()).forEach(vertex -> degrees[vertex]++));
+        incident = Arrays.stream(degrees).mapToObj(Edge[]::new).toArray(Edge[][]::new);
+        for (Edge edge : edges) {
+            for (int vertex : edge.vertices()) {
+                incident[vertex][--degrees[vertex]] = edge;
+            }
+        }
+    }
+
+    /** Returns all vertices by their distance from one. */
+    int[] breadthFirst(int start) {
+        int[] order = new int[size];
+        BitSet seen = new BitSet();
+        Set<Edge> followed = Collections.newSetFromMap(new IdentityHashMap<>());
+        int length = 0;
+        for (int done = 0; done < size; done++) {
+            if (done == length) {
+                order[length++] = done == 0 ? start : seen.nextClearBit(0);
+                seen.set(order[done]);
+            }
+            for (Edge edge : incident[order[done]]) {
+                if (followed.add(edge)) {
+                    for (int vertex : edge.vertices()) {
+                        if (!seen.get(vertex)) {
+                            seen.set(vertex);
+                            order[length++] = vertex;
+                        }
+                    }
+                }
+            }
+        }
+        return order;
+    }
+
+    /** Returns the order in which each vertex has moved to the mean centre of its edges. */
+    int[] pulled(int[] order) {
+        int[] positions = Arrangement.positions(order);
+        double[] sums = new double[size];
+        double[] weights = new double[size];
+        for (Edge edge : edges) {
+            double centre = 0;
+            for (int vertex : edge.vertices()) {
+                centre += (double) positions[vertex] / edge.vertices().length;
+            }
+            for (int vertex : edge.vertices()) {
+                sums[vertex] += centre * edge.weight();
+                weights[vertex] += edge.weight();
+            }
+        }
+        return Arrays.stream(order)
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        vertex -> weights[vertex] == 0 ? positions[vertex] : sums[vertex] / weights[vertex]))
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+}

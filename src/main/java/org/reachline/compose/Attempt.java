@@ -71,6 +71,7 @@ final class Attempt {
 
     private void used(int configuration, Instance instance, boolean built) {
         components.add(new ComponentUse(configuration, instance.path(), built));
+        budget.used(components.getLast());
     }
 
     private Work work(List<Layout> layouts) {

@@ -11,4 +11,7 @@ public interface Budget {
      * @param statesKnown about how many states are known to be reachable so far; it errs on the low side
      */
     void poll(long statesKnown);
+
+    /** Hears of each component space as soon as it is found or built, also if the composition then ends early. */
+    default void used(ComponentUse use) {}
 }

@@ -3,6 +3,7 @@ package org.reachline.compose;
 import java.math.BigInteger;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.TimeSaturation;
 
 /** Finds all moments of a task, and the states by which each configuration is entered. */
 final class Reachability {
@@ -26,13 +27,12 @@ final class Reachability {
         return moments.get(mode.index()).get();
     }
 
-    /** Returns about how many moments are known so far. It may be called from within {@link #run}. */
+    /** Returns a number of moments that the task has at least. It may be called from within {@link #run}. */
     BigInteger known() {
         return task.modes.stream()
-                .map(mode -> task.counter
-                        .size(moments(mode))
-                        .max(task.counter.size(mode.saturation().partialResult())))
-                .reduce(BigInteger.ZERO, BigInteger::add);
+                .map(mode -> task.counter.size(moments(mode)))
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .max(task.counter.largestUnfinished());
     }
 
     void run() {
@@ -54,44 +54,10 @@ final class Reachability {
     }
 
     private void extend(Mode mode) {
-        Forest.Root all = moments.get(mode.index());
-        int strategy = Integer.getInteger("s", 4);
-        var closing = new org.reachline.compose.diagram.TimeSaturation(forest, mode.saturation());
-        int rounds = 0;
-        if (strategy == 4) {
-            all.set(closing.close(
-                    forest.union(all.get(), mode.saturation().close(entered(mode))),
-                    all.get(),
-                    mode.dynamics().tick()));
-            if (Boolean.getBoolean("v"))
-                System.err.println("moments " + task.counter.size(all.get()) + " work " + forest.meter.work());
-            return;
-        }
-        try (Forest.Root wave = forest.hold(mode.saturation().close(entered(mode)))) {
-            while (true) {
-                int before = all.get();
-                all.add(wave.get());
-                if (all.get() == before) {
-                    break;
-                }
-                rounds++;
-                if (strategy == 1) {
-                    wave.set(mode.saturation()
-                            .closedImage(wave.get(), mode.dynamics().tick()));
-                } else if (strategy == 2) {
-                    wave.set(mode.saturation()
-                            .closedImage(all.get(), mode.dynamics().tick()));
-                } else if (strategy == 3) {
-                    wave.set(mode.saturation()
-                            .closedImage(
-                                    forest.difference(wave.get(), before),
-                                    mode.dynamics().tick()));
-                }
-                forest.tidy();
-            }
-        }
-        if (Boolean.getBoolean("v"))
-            System.err.println(
-                    "rounds " + rounds + " moments " + task.counter.size(all.get()) + " work " + forest.meter.work());
+        int known = moments(mode);
+        int instant = forest.union(known, mode.saturation().close(entered(mode)));
+        moments.get(mode.index())
+                .set(new TimeSaturation(forest, mode.saturation())
+                        .close(instant, known, mode.dynamics().tick()));
     }
 }

@@ -32,6 +32,13 @@ public final class Counter {
         return decode(count(set, relation, labels));
     }
 
+    /** Returns the size of the largest set that is under construction now. */
+    public BigInteger largestUnfinished() {
+        return forest.unfinished().stream()
+                .map(node -> decode(node.children().mapToLong(this::count).reduce(0, this::add)))
+                .reduce(BigInteger.ZERO, BigInteger::max);
+    }
+
     private long count(int set) {
         if (set <= Forest.UNIT) {
             return set == Forest.UNIT ? 1 : 0;

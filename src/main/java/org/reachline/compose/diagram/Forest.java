@@ -135,7 +135,7 @@ public final class Forest {
             Nodes old = nodes;
             nodes = new Nodes(meter);
             roots.forEach(root -> root.set(rescue(old, root.get())));
-            builders.subList(0, openBuilders).forEach(builder -> builder.replaceAll(child -> rescue(old, child)));
+            unfinished().forEach(builder -> builder.replaceAll(child -> rescue(old, child)));
             old.free();
             cache.clear();
             liveBytes = nodes.usedBytes();
@@ -143,6 +143,10 @@ public final class Forest {
             if (Boolean.getBoolean("v"))
                 System.err.println("gc " + (bytes >> 10) + " -> " + (liveBytes >> 10) + " KiB, nodes " + nodes.count());
         }
+    }
+
+    List<NodeBuilder> unfinished() {
+        return builders.subList(0, openBuilders);
     }
 
     /** Builders are finished in the reverse order of their opening. */

@@ -19,8 +19,6 @@ public final class Saturation {
     private final Relations relations;
     private final Images images;
     private final Map<Relation, Relation> tests = new HashMap<>();
-    private int highestLevel = Integer.MAX_VALUE;
-    private int highestNode = Forest.EMPTY;
 
     /** Takes for each level the relation that starts there, if there is one. */
     public Saturation(Forest forest, Relations relations, List<Optional<Relation>> byLevel) {
@@ -35,27 +33,7 @@ public final class Saturation {
 
     /** Returns all that can be reached from a set. */
     public int close(int set) {
-        try {
-            return close(set, 0);
-        } finally {
-            highestLevel = Integer.MAX_VALUE;
-            highestNode = Forest.EMPTY;
-        }
-    }
-
-    /** While a set is being closed, returns a set that is no larger than the result will be. */
-    public int partialResult() {
-        return highestNode;
-    }
-
-    /** Closes the image of a set that is closed itself, without ever building the image alone. */
-    public int closedImage(int set, Relation relation) {
-        try {
-            return closedImage(set, relation, 0);
-        } finally {
-            highestLevel = Integer.MAX_VALUE;
-            highestNode = Forest.EMPTY;
-        }
+        return close(set, 0);
     }
 
     /** Returns the vectors of a set that none of the relations pairs with anything. */
@@ -79,6 +57,7 @@ public final class Saturation {
         return forest.cache.put(closing, set, 0, fixpoint(result, level));
     }
 
+    /** Closes the image of a set that is closed itself, without ever building the image alone. */
     int closedImage(int set, Relation relation, int level) {
         if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
             return set;
@@ -120,12 +99,7 @@ public final class Saturation {
         for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
             fire(result, value, level);
         }
-        int node = forest.finish(result);
-        if (level <= highestLevel && node != Forest.EMPTY && !Boolean.TRUE) {
-            highestLevel = level;
-            highestNode = node;
-        }
-        return node;
+        return forest.finish(result);
     }
 
     private int blocked(int set, int level) {

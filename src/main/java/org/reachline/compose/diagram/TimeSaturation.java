@@ -1,9 +1,5 @@
 package org.reachline.compose.diagram;
 
-import java.math.BigInteger;
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 /**
  * Closes sets under steps and under a tick, which spans all levels and so defeats plain saturation.
  *
@@ -13,10 +9,9 @@ import java.util.Deque;
  * their phases, which is a small diagram that ticking no longer changes.
  */
 public final class TimeSaturation {
-    private static final boolean DELTA = Boolean.getBoolean("delta");
+
     private final Forest forest;
     private final Saturation steps;
-    private final Deque<NodeBuilder> unfinished = new ArrayDeque<>();
 
     public TimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
@@ -32,13 +27,6 @@ public final class TimeSaturation {
      */
     public int close(int set, int closedPart, Relation tick) {
         return close(set, closedPart, tick, 0);
-    }
-
-    /** While a set is being closed, returns a number of vectors that the result will have at least. */
-    public BigInteger partialSize(Counter counter) {
-        return unfinished.stream()
-                .map(node -> node.children().mapToObj(counter::size).reduce(BigInteger.ZERO, BigInteger::add))
-                .reduce(BigInteger.ZERO, BigInteger::max);
     }
 
     private int close(int set, int closedPart, Relation tick, int level) {
@@ -62,12 +50,12 @@ public final class TimeSaturation {
             }
         }
         try (Forest.Root key = forest.hold(set)) {
-            unfinished.push(result);
+
             for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
                 propagate(value, result, done, tick.arcs(value), level);
                 forest.tidy();
             }
-            unfinished.pop();
+
             forest.finish(done);
             return forest.cache.put(operation, key.get(), 0, forest.finish(result));
         }
@@ -77,11 +65,9 @@ public final class TimeSaturation {
         forest.meter.spend(1);
         if (tick != Arc.END && tick.target == value) {
             result.replace(value, close(result.child(value), done.child(value), tick.below, level + 1));
-        } else if (tick != Arc.END) {
-            int fresh = DELTA ? forest.difference(result.child(value), done.child(value)) : result.child(value);
-            if (result.add(tick.target, steps.closedImage(fresh, tick.below, level + 1))) {
-                result.enqueue(tick.target);
-            }
+        } else if (tick != Arc.END
+                && result.add(tick.target, steps.closedImage(result.child(value), tick.below, level + 1))) {
+            result.enqueue(tick.target);
         }
         done.replace(value, result.child(value));
         steps.fire(result, value, level);

@@ -120,9 +120,10 @@ final class TestGroup implements AutoCloseable {
         stop(List.of(name));
     }
 
-    /** Takes members off the network at once, and then closes them. */
+    /** Stops members much as a crash would: they lose the network and their unwritten entries at once. */
     void stop(Collection<String> members) {
         members.forEach(network::leave);
+        members.forEach(TestGroup::killLogWriter);
         List<CatalogMember> leaving =
                 members.stream().map(running::remove).filter(Objects::nonNull).toList();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -215,6 +216,15 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
+    /** Flips a bit of the byte at an offset, which wraps around. */
+    static void flipByte(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 0) {
+            bytes[offset % bytes.length] ^= 1;
+            Files.write(file, bytes);
+        }
+    }
+
     static boolean succeeds(CompletableFuture<?> future) {
         return future.handle((_, failure) -> failure == null).join();
     }
@@ -223,6 +233,13 @@ final class TestGroup implements AutoCloseable {
     public void close() {
         stop(runningNames());
         network.close();
+    }
+
+    /** Also spares the second that Ratis waits for this thread when it closes. */
+    private static void killLogWriter(String name) {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches(name + "@.*SegmentedRaftLogWorker.*"))
+                .forEach(Thread::interrupt);
     }
 
     private static void copy(Path from, Path to) throws IOException {

@@ -5,15 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -167,6 +170,91 @@ class NettyTransportTest {
         } finally {
             release.countDown();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSecretNeverCrossesALinkAndTlsHidesTheMessages(boolean tls) throws Exception {
+        try (Tap tap = new Tap(start(peer("b"), CREDENTIALS, tls).self())) {
+            assertThat(echo(start(peer("a"), CREDENTIALS, tls), tap.peer(), HELLO))
+                    .isEqualTo(HELLO);
+            assertThat(Bytes.indexOf(tap.recorded(), CREDENTIALS.secret().getBytes(UTF_8)))
+                    .isNegative();
+            assertThat(Bytes.indexOf(tap.recorded(), HELLO) < 0).isEqualTo(tls);
+        }
+    }
+
+    @Test
+    void neitherARecordedLinkNorNoiseReachesAHandler() throws Exception {
+        Transport caller = start("a");
+        Transport server = start("b");
+        BlockingQueue<byte[]> served = new LinkedBlockingQueue<>();
+        server.serve(Topic.STORE, request -> {
+            served.add(request);
+            return completedFuture(request);
+        });
+        try (Tap tap = new Tap(server.self())) {
+            echo(caller, tap.peer(), HELLO);
+            byte[] noise = new byte[1000];
+            new SplittableRandom(1).nextBytes(noise);
+            for (byte[] bytes : List.of(tap.recorded(), noise, Bytes.concat(new byte[] {0x16}, noise))) {
+                try (Socket socket =
+                        new Socket(server.self().host(), server.self().port())) {
+                    socket.getOutputStream().write(bytes);
+                    assertThat(Bytes.indexOf(socket.getInputStream().readAllBytes(), HELLO))
+                            .isNegative();
+                }
+            }
+            echo(caller, tap.peer(), HELLO);
+            assertThat(served).hasSize(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ff020000000000000000",
+                "00ff0000000000000000",
+                "00020000000004000001",
+                "000200000000ffffffff",
+                "02020000000000000000"
+            })
+    void aMalformedFrameClosesOnlyItsLink(String header) throws Exception {
+        Transport caller = start("a");
+        Transport server = start("b");
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        server.serve(Topic.SEGMENTS, _ -> {
+            asked.complete(null);
+            return new CompletableFuture<>();
+        });
+        try (Tap tap = new Tap(server.self())) {
+            var open = caller.call(tap.peer(), Topic.SEGMENTS, HELLO, PATIENCE);
+            asked.join();
+            tap.slipIn(HexFormat.of().parseHex(header));
+            assertThatThrownBy(open::join).hasCauseInstanceOf(IOException.class);
+            assertThat(echo(caller, tap.peer(), HELLO)).isEqualTo(HELLO);
+        }
+    }
+
+    @Test
+    void aSilentLinkIsGivenUpButASlowServiceIsNot() throws Exception {
+        Transport caller = start("a");
+        Transport server = start("b");
+        CompletableFuture<byte[]> slowReply = new CompletableFuture<>();
+        server.serve(Topic.SCHEDULE, _ -> slowReply);
+        server.serve(Topic.CATALOG, CompletableFuture::completedFuture);
+        var slow = caller.call(server.self(), Topic.SCHEDULE, HELLO, PATIENCE);
+        try (Tap tap = new Tap(server.self())) {
+            caller.call(tap.peer(), Topic.CATALOG, HELLO, PATIENCE).join();
+            tap.setSilent(true);
+            assertThatThrownBy(caller.call(tap.peer(), Topic.CATALOG, HELLO, PATIENCE)::join)
+                    .hasMessageContaining("no answer");
+            tap.setSilent(false);
+            assertThat(caller.call(tap.peer(), Topic.CATALOG, HELLO, PATIENCE).join())
+                    .isEqualTo(HELLO);
+        }
+        slowReply.complete(HELLO);
+        assertThat(slow.join()).isEqualTo(HELLO);
     }
 
     private static byte[] echo(Transport caller, Peer server, byte[] request) {

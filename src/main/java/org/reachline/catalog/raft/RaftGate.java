@@ -2,7 +2,8 @@ package org.reachline.catalog.raft;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -10,9 +11,12 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.TimeDuration;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Position;
@@ -20,16 +24,18 @@ import org.reachline.catalog.protocol.Request;
 
 /** Lets other members' calls reach this member's Ratis, as far as the guard allows. For one thread at a time. */
 final class RaftGate {
+    private static final TimeDuration WATCH = TimeDuration.valueOf(100, TimeUnit.MILLISECONDS);
+
     private final Guard guard;
     private final RaftServer.Division division;
     private final TableMachine machine;
-    private final Consumer<String> onFailure;
+    private final Replica replica;
 
-    RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Consumer<String> onFailure) {
+    RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Replica replica) {
         this.guard = guard;
         this.division = division;
         this.machine = machine;
-        this.onFailure = onFailure;
+        this.replica = replica;
     }
 
     Request.Raft.Reply answer(Request.Raft call) throws IOException {
@@ -58,10 +64,10 @@ final class RaftGate {
                     .build();
         }
         try {
-            return division.getRaftServer().appendEntries(request);
+            return await(division.getRaftServer().appendEntriesAsync(request));
         } catch (IOException | RuntimeException e) {
             // Ratis keeps an entry in memory that it could not write, and would acknowledge it when it is sent again.
-            onFailure.accept("it cannot write its log: " + Throwables.getRootCause(e));
+            replica.fail("it cannot write its log: " + Throwables.getRootCause(e));
             throw e;
         }
     }
@@ -88,10 +94,23 @@ final class RaftGate {
     }
 
     /** Ratis keeps a log that reaches beyond an arriving snapshot, even one that contradicts it. */
-    private void dropConflictingEntries(Position committed) {
+    private void dropConflictingEntries(Position committed) throws IOException {
         TermIndex held = division.getRaftLog().getTermIndex(committed.index());
         if (held != null && held.getTerm() != committed.term()) {
-            division.getRaftLog().truncate(committed.index()).join();
+            await(division.getRaftLog().truncate(committed.index()));
+        }
+    }
+
+    /** Waits for the disk while the run lasts. A log that closes never completes what it had queued. */
+    private <T> T await(CompletableFuture<T> written) throws IOException {
+        while (true) {
+            try {
+                return IOUtils.getFromFuture(written, () -> "a write to the log", WATCH);
+            } catch (TimeoutIOException e) {
+                if (replica.failure().isPresent()) {
+                    throw e;
+                }
+            }
         }
     }
 }

@@ -60,7 +60,7 @@ public final class Replica implements AutoCloseable {
         RaftServer server =
                 RaftServers.build(self, copy, group, tuning, machine, new RaftLinks(transport, guard, this, machine));
         division = server.getDivision(RaftTypes.groupId(generation));
-        gate = new RaftGate(guard, division, machine, this::fail);
+        gate = new RaftGate(guard, division, machine, this);
         client = new RaftClient(server, RaftTypes.groupId(generation));
         RaftServers.start(division, copy, machine.snapshotPosition());
     }

@@ -1,0 +1,99 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogAdminTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aDeadMemberIsReplacedAndStaysOutWhenItReturns() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            group.start("spare");
+            assertThat(group.admin().replace(group.peers(), "c", peer("spare")))
+                    .containsExactly(peer("a"), peer("b"), peer("spare"));
+            group.awaitAllCaughtUp();
+            group.start("c");
+            awaitTrue(() -> !group.member("c").isMember());
+            group.stop("a");
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void theOnlyMemberHandsTheCatalogToAnotherNode() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.start("spare");
+            assertThat(group.admin().replace(group.peers(), "a", peer("spare"))).containsExactly(peer("spare"));
+            awaitTrue(() -> !group.member("a").isMember());
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void needlessOrImpossibleChangesAreRefused() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.start("spare");
+            CatalogAdmin admin = group.admin();
+            assertThatThrownBy(() -> admin.recover(group.peers(), List.of())).hasMessageContaining("needs no recovery");
+            assertThatThrownBy(() -> admin.replace(group.peers(), "a", peer("absent")))
+                    .hasMessageContaining("absent does not answer");
+            assertThatThrownBy(() -> admin.replace(group.peers(), "z", peer("spare")))
+                    .hasMessageContaining("z is not one of");
+        }
+    }
+
+    @Test
+    void recoveryKeepsTheBestCopyAndSupersedesMembersThatReturn() throws Exception {
+        try (TestGroup group = new TestGroup(root, 5)) {
+            group.put("job", "old");
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.put("job", "new");
+            group.awaitAllCaughtUp();
+            long term = await(() -> group.standing(group.leader())).term();
+            group.stop(group.names);
+            group.start(List.of("a", "b", "spare"));
+            List.of("a", "b").forEach(name -> await(() -> group.standing(name)));
+
+            Recovery recovery = group.admin().recover(group.peers(), List.of(peer("spare")));
+
+            assertThat(recovery.source()).contains(peer("b"));
+            assertThat(recovery.lastChange()).isPresent();
+            assertThat(recovery.unheard()).containsExactly(peer("c"), peer("d"), peer("e"));
+            assertThat(recovery.members()).containsExactly(peer("a"), peer("b"), peer("spare"));
+            assertThat(await(() -> group.standing(group.leader())).term()).isGreaterThan(term);
+            group.start(List.of("c", "d", "e"));
+            awaitTrue(() -> Stream.of("c", "d", "e")
+                    .noneMatch(name -> group.member(name).isMember()));
+            assertThat(group.get("job")).isEqualTo("new");
+        }
+    }
+
+    @Test
+    void recoveryWithoutAnyCopySaysSoAndStartsEmpty() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "lost");
+            group.stop("a");
+            group.wipe("a");
+            group.start("a");
+            assertThat(group.admin().recover(group.peers(), List.of()).source()).isEmpty();
+            assertThat(group.get("job")).isEqualTo("absent");
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
+
+class DiskFaultTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void membersWithFlippedBytesGetSoundCopies() throws IOException {
+        try (TestGroup group = new TestGroup(root, 5)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            TestGroup.flipByte(file(group, "a", "/snapshots/"), 10);
+            TestGroup.flipByte(file(group, "b", "/group"), 10);
+            TestGroup.flipByte(file(group, "c", "/log_inprogress"), 20);
+            Files.writeString(file(group, "d", "/raft-meta"), "term=garbage");
+            group.start(group.names);
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.awaitAllCaughtUp();
+            for (String name : List.of("a", "b", "d")) {
+                assertThat(new CatalogFolder(group.folder(name)).asideFolder()).isNotEmptyDirectory();
+            }
+        }
+    }
+
+    @Test
+    void aTornLastEntryOnEveryMemberLosesNothing() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : group.names) {
+                byte[] halfAnEntryInPreallocatedSpace = Arrays.copyOf(new byte[] {40, 8, 1, 16}, 4096);
+                Files.write(
+                        file(group, name, "/log_inprogress"),
+                        halfAnEntryInPreallocatedSpace,
+                        StandardOpenOption.APPEND);
+            }
+            group.start(group.names);
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotHasRottedSendsAFreshOne() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            String wiped = group.except(leader).getFirst();
+            TestGroup.flipByte(file(group, leader, "/snapshots/"), 10);
+            group.stop(wiped);
+            group.wipe(wiped);
+            group.start(wiped);
+            group.awaitCaughtUp(wiped);
+            assertThat(new CatalogFolder(group.folder(wiped)).asideFolder()).doesNotExist();
+        }
+    }
+
+    @Test
+    void theOnlyMemberDoesNotStartEmptyAfterLosingItsSnapshot() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "lost");
+            group.stop("a");
+            Files.delete(file(group, "a", "/snapshots/"));
+            group.start("a");
+            awaitTrue(() -> !group.member("a").isMember());
+            assertThat(group.leads()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatCannotWriteAcknowledgesNothingAndRecoversByItself(boolean onLeader) throws IOException {
+        try (TestGroup group = new TestGroup(root, 2)) {
+            group.put("job", "first");
+            String leader = group.leader();
+            String full = onLeader ? leader : group.except(leader).getFirst();
+            Catalog.Lead lead = await(() -> group.member(leader).lead());
+            long next = await(() -> group.standing(leader)).last().index() + 1;
+            // The large write fills its segment, so the entry after it goes to a new file, which cannot be made.
+            Files.createSymbolicLink(
+                    file(group, full, "/log_inprogress").resolveSibling("log_inprogress_" + (next + 1)),
+                    root.resolve("no/room"));
+            lead.write(Map.of("large", new byte[(int) TestGroup.QUICK.snapshotAfterBytes() / 2]), Set.of())
+                    .join();
+            assertThat(TestGroup.succeeds(lead.write(Map.of("job", new byte[0]), Set.of())))
+                    .isFalse();
+            group.put("job", "second");
+            group.stop(group.names);
+            group.wipe(group.except(full).getFirst());
+            group.start(group.names);
+            assertThat(group.get("job")).isEqualTo("second");
+        }
+    }
+
+    private static Path file(TestGroup group, String member, String part) throws IOException {
+        return group.files(member).stream()
+                .filter(file -> group.folder(member).relativize(file).toString().contains(part))
+                .findFirst()
+                .orElseThrow();
+    }
+}

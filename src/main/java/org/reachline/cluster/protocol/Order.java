@@ -10,8 +10,8 @@ public sealed interface Order extends Message {
     /** Names the catalog's members, and the nodes that hold the store. */
     record Directory(List<Peer> catalog, List<Peer> store) implements Order {}
 
-    /** Split this job into tasks, ask for their answers, and report its result. */
-    record Drive(JobSpec job) implements Order {
+    /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission. */
+    record Drive(JobSpec job, long ageMillis) implements Order {
         @Override
         public int cargoBytes() {
             return job.size();

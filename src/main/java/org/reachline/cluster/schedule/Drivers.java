@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.Order;
 
@@ -72,7 +73,7 @@ final class Drivers {
                 .ifPresentOrElse(job -> assign(job, host), () -> host.send(new Order.DropJob(id)));
     }
 
-    void dispatch(List<Host> usable) {
+    void dispatch(List<Host> usable, long wallMillis) {
         while (undriven > 0 && !usable.isEmpty()) {
             Owner owner = owners.values().stream()
                     .filter(candidate -> !candidate.undriven.isEmpty())
@@ -86,7 +87,8 @@ final class Drivers {
             }
             Job job = owner.undriven.getFirst();
             assign(job, host);
-            host.send(new Order.Drive(ledger.spec(job.entry.job())));
+            JobRecord record = job.entry.job();
+            host.send(new Order.Drive(ledger.spec(record), Math.max(0, wallMillis - record.submittedMillis())));
         }
     }
 

@@ -14,8 +14,11 @@ public record Lead(
         JobLedger jobs,
         CheckpointLedger checkpoints,
         MeterRegistry meters) {
+    /** Leaves room for the terms of a recovered catalog, which start at the seconds since the epoch. */
+    public static final int COUNT_BITS = 30;
+
     /** Returns a number above all that earlier terms counted to, for numbering sessions and attempts. */
     public long firstNumber() {
-        return term << Integer.SIZE;
+        return term << COUNT_BITS;
     }
 }

@@ -98,7 +98,7 @@ public final class Scheduler {
         waiting.wake(now());
         if (!takingOver && (drivers.undriven() > 0 || waiting.size() > 0)) {
             List<Host> usable = fleet.usable(now());
-            drivers.dispatch(usable);
+            drivers.dispatch(usable, lead.environment().wallMillis());
             dispatcher.dispatch(usable, now());
             trials.start(usable);
         }

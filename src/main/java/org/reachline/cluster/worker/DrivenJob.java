@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -31,8 +30,7 @@ final class DrivenJob implements Engine.TaskRequests {
         this.reports = reports;
     }
 
-    void start(Engine engine, JobSpec job) {
-        Engine.Driver started = engine.drive(job, this);
+    void watch(Engine.Driver started) {
         driver = Optional.of(started);
         var _ = started.ending()
                 .thenAccept(ending -> whileDriven(() -> {

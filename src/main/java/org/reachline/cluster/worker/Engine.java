@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +16,8 @@ import org.reachline.transport.Peer;
 
 /** Does a worker's real work, on threads of its own. No method blocks, and no future fails. */
 public interface Engine {
-    /** Starts to split a job into tasks and to join their answers. */
-    Driver drive(JobSpec job, TaskRequests requests);
+    /** Starts to split a job into tasks and to join their answers. The time in its result includes its age so far. */
+    Driver drive(JobSpec job, Duration age, TaskRequests requests);
 
     Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
 

@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,10 +76,10 @@ public final class Worker {
                 uplink.learnMembers(catalog);
                 engine.useStoreNodes(store);
             }
-            case Order.Drive(JobSpec spec) -> {
+            case Order.Drive(JobSpec spec, long ageMillis) -> {
                 DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);
                 Optional.ofNullable(jobs.put(spec.id(), job)).ifPresent(DrivenJob::drop);
-                job.start(engine, spec);
+                job.watch(engine.drive(spec, Duration.ofMillis(ageMillis), job));
             }
             case Order.Reply reply -> Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
             case Order.DropJob(String id) ->

@@ -1,0 +1,149 @@
+package org.reachline.cluster.engine;
+
+import com.google.common.base.Stopwatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.reachline.check.CanonicalTasks;
+import org.reachline.check.JobWork;
+import org.reachline.check.LocalJob;
+import org.reachline.check.Planner;
+import org.reachline.check.Result;
+import org.reachline.check.SharedRuns;
+import org.reachline.check.TaskRunner;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.Explorer;
+import org.reachline.explore.node.NodeExplorer;
+import org.reachline.language.ModelReader;
+import org.reachline.store.FolderStore;
+import org.reachline.store.ReplicatedStore;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Work;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
+
+/** The engine of a real node. It keeps the store's entries and its checkpoints in one folder. Thread-safe. */
+public final class CheckingEngine implements Engine, AutoCloseable {
+    /** Enough to hide the store's round trips, and few enough that a night's first seconds do not flood it. */
+    private static final int LOOKUP_THREADS = 4;
+
+    private final Path folder;
+    private final MemoryPool memory;
+    private final ReplicatedStore store;
+    private final Planner planner;
+    private final Explorer explorer;
+
+    // The leader limits the jobs of a node, and with them these queues.
+    private final ExecutorService drivers;
+    private final ExecutorService lookups = threads("lookup-", LOOKUP_THREADS);
+
+    private volatile List<Peer> storeNodes = List.of();
+
+    public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
+        this.folder = folder;
+        memory = new MemoryPool(memoryBytes);
+        FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
+        store = ReplicatedStore.start(transport, local, () -> storeNodes);
+        planner = new Planner(store, memory, threads);
+        explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new CanonicalTasks(store));
+        drivers = threads("job-", threads);
+    }
+
+    @Override
+    public Driver drive(JobSpec spec, Duration age, TaskRequests requests) {
+        Stopwatch here = Stopwatch.createStarted();
+        LocalJob job = new LocalJob(
+                spec.model(), spec.id(), () -> ModelReader.parse(spec.unpack().sources()), spec.options());
+        TaskRunner runner = new SharedRuns(new ClusterRunner(spec.id(), requests, planner, lookups));
+        drivers.execute(() -> job.begin(runner, drivers));
+        return new Driver(
+                job.result().thenApplyAsync(result -> JobEnding.of(took(result, age.plus(here.elapsed()))), drivers),
+                job::cancel);
+    }
+
+    @Override
+    public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
+        return new PlannedAttempt(attempt, checkpoints, planner, explorer);
+    }
+
+    @Override
+    public void abort(String run, long attempt) {
+        explorer.abort(run, attempt);
+    }
+
+    @Override
+    public Set<String> storedRuns() {
+        return explorer.storedRuns();
+    }
+
+    @Override
+    public void discard(String run) {
+        explorer.discard(run);
+    }
+
+    @Override
+    public void useStoreNodes(List<Peer> nodes) {
+        storeNodes = nodes;
+    }
+
+    @Override
+    public long usedMemoryBytes() {
+        return memory.usedBytes();
+    }
+
+    @Override
+    public long freeDiskBytes() {
+        return folder.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() {
+        drivers.shutdownNow();
+        lookups.shutdownNow();
+        explorer.close();
+        planner.close();
+        store.close();
+    }
+
+    private static Result took(Result result, Duration time) {
+        return switch (result) {
+            case Result.Complete all ->
+                new Result.Complete(
+                        all.model(),
+                        all.job(),
+                        all.states(),
+                        all.edges(),
+                        all.deadlock(),
+                        all.configurations(),
+                        all.warnings(),
+                        took(all.work(), time));
+            case Result.Stopped first ->
+                new Result.Stopped(first.model(), first.job(), first.counterexample(), took(first.work(), time));
+            default -> result;
+        };
+    }
+
+    private static JobWork took(JobWork work, Duration time) {
+        return JobWork.of(
+                new Work(
+                        work.exploredStates(),
+                        work.componentsBuilt(),
+                        work.componentsReused(),
+                        work.configurationsReused(),
+                        work.resumedStates(),
+                        work.bytesSent()),
+                time);
+    }
+
+    private static ExecutorService threads(String name, int count) {
+        return Executors.newFixedThreadPool(
+                count, Thread.ofPlatform().daemon().name(name, 0).factory());
+    }
+}

@@ -1,0 +1,133 @@
+package org.reachline.cluster.engine;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.Forecast;
+import org.reachline.check.Planner;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Progress;
+
+/** Has one job's tasks answered: from the store if it can, and otherwise by whichever nodes the leader picks. Thread-safe. */
+final class ClusterRunner implements TaskRunner {
+    private final String job;
+    private final Engine.TaskRequests requests;
+    private final Planner planner;
+    private final Executor lookups;
+    private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
+
+    ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
+        this.job = job;
+        this.requests = requests;
+        this.planner = planner;
+        this.lookups = lookups;
+    }
+
+    @Override
+    public TaskRun start(byte[] task, CheckOptions options) {
+        // A task that may not be shared gets a run of its own, under a name that the job's next driver would choose
+        // too.
+        String scope = Planner.mayShareResults(options) ? "" : job + "/" + unshared.add(Arrays.hashCode(task), 1);
+        RemoteRun run = new RemoteRun();
+        lookups.execute(() -> {
+            try {
+                planner.stored(task, options)
+                        .ifPresentOrElse(
+                                run.answer::complete,
+                                () -> run.ask(TaskSpec.of(task, options, scope, expectedStates(task, options))));
+            } catch (RuntimeException | Error failure) {
+                run.answer.completeExceptionally(failure);
+            }
+        });
+        return run;
+    }
+
+    private long expectedStates(byte[] task, CheckOptions options) {
+        if (!options.reuse()) {
+            return 0;
+        }
+        return planner.forecast(task)
+                .filter(forecast -> !forecast.composed() || options.method() == CheckOptions.Method.EXPLORE)
+                .map(Forecast::states)
+                .orElse(0L);
+    }
+
+    private static Answer answerOf(Order.Reply reply) {
+        return switch (reply.ending()) {
+            case TaskEnding.Answered answered -> {
+                Answer answer = answered.answer().unpack(Answer.class);
+                yield reply.shared() ? Answer.reusing(answer.outcome()) : answer;
+            }
+            case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String message) ->
+                throw new NoVerdictException(reason, message);
+            case TaskEnding.Interrupted(String message) -> throw gaveUp(message);
+            case TaskEnding.Crashed(String message) -> throw gaveUp(message);
+        };
+    }
+
+    private static NoVerdictException gaveUp(String lastCause) {
+        return new NoVerdictException(
+                NoVerdictException.Reason.OVER_BUDGET, "gave up after repeated failures; the last: " + lastCause);
+    }
+
+    private final class RemoteRun implements TaskRun {
+        private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+        private Optional<String> asked = Optional.empty();
+        private boolean confirmed;
+
+        synchronized void ask(TaskSpec task) {
+            if (!answer.isDone()) {
+                asked = Optional.of(task.run());
+                var _ = requests.ask(task, confirmed)
+                        .thenApplyAsync(ClusterRunner::answerOf, lookups)
+                        .thenAccept(answer::complete)
+                        .exceptionally(failure -> {
+                            answer.completeExceptionally(failure);
+                            return null;
+                        });
+            }
+        }
+
+        @Override
+        public CompletableFuture<Answer> answer() {
+            return answer;
+        }
+
+        /** Only the leader sees the progress of a cluster's tasks. */
+        @Override
+        public Progress progress() {
+            return Progress.NONE;
+        }
+
+        @Override
+        public synchronized void confirm() {
+            if (!confirmed) {
+                confirmed = true;
+                asked.ifPresent(requests::confirm);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            if (answer.completeExceptionally(Failures.cancelled())) {
+                withdraw();
+            }
+        }
+
+        private synchronized void withdraw() {
+            asked.ifPresent(requests::withdraw);
+        }
+    }
+}

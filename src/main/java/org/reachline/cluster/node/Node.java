@@ -1,0 +1,138 @@
+package org.reachline.cluster.node;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.reachline.catalog.CatalogMember;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.JobService;
+import org.reachline.cluster.engine.CheckingEngine;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.worker.Worker;
+import org.reachline.transport.NettyTransport;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+
+/**
+ * One running node. Thread-safe.
+ *
+ * <p>It joins the cluster by itself, and keeps trying for as long as it cannot. Stopping it at any moment, by {@link
+ * #close} or by a kill, costs only time.
+ */
+public final class Node implements AutoCloseable {
+    private static final String CATALOG_FOLDER = "catalog";
+    private static final long MEMBERSHIP_POLL_MILLIS = 200;
+
+    private final Closer parts;
+    private final CatalogMember catalog;
+    private final JobService jobs;
+    private volatile boolean closed;
+
+    private Node(NodeConfig config, Closer parts) throws IOException {
+        this.parts = parts;
+        lock(config.data());
+        Peer self = config.self();
+        NettyTransport transport = own(new NettyTransport(
+                self,
+                new InetSocketAddress(config.listenHost(), self.port()),
+                config.cluster().credentials()));
+        catalog = own(CatalogMember.start(transport, config.data().resolve(CATALOG_FOLDER)));
+        CheckingEngine engine =
+                own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
+        EventLoop loop = own(new EventLoop(transport));
+        Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes());
+        Worker worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
+        Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT.withRetention(config.retention()));
+        boolean listed = config.cluster().catalog().stream()
+                .anyMatch(member -> member.name().equals(self.name()));
+        transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, () -> !listed || catalog.caughtUp())::serve);
+        jobs = new RemoteJobService(transport, catalog::leader);
+        loop.start(roles);
+    }
+
+    /** Prepares the folder of one of a new cluster's catalog members. This is done once, before its first start. */
+    public static void formCatalog(ClusterFile cluster, Path data) throws IOException {
+        CatalogMember.form(data.resolve(CATALOG_FOLDER), cluster.catalog());
+    }
+
+    /** Returns the default label of this machine. */
+    public static String hostName() {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException unresolvable) {
+            // The name is known although it has no address, and starts the message.
+            return String.valueOf(unresolvable.getMessage()).split(":", 2)[0];
+        }
+    }
+
+    public static Node start(NodeConfig config) throws IOException {
+        Closer parts = Closer.create();
+        try {
+            return new Node(config, parts);
+        } catch (IOException | RuntimeException failure) {
+            parts.close();
+            throw failure;
+        }
+    }
+
+    /** Returns the cluster's jobs. Only a catalog member can reach them. */
+    public JobService jobs() {
+        return jobs;
+    }
+
+    /** Completes when this node is a member of the catalog, which for most nodes is never. */
+    public CompletableFuture<Void> whenCatalogMember() {
+        if (catalog.isMember()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Executor later = CompletableFuture.delayedExecutor(MEMBERSHIP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> member = new CompletableFuture<>();
+        later.execute(() -> pollMembership(member, later));
+        return member;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        parts.close();
+    }
+
+    private void pollMembership(CompletableFuture<Void> member, Executor later) {
+        if (catalog.isMember()) {
+            member.complete(null);
+        } else if (!closed) {
+            later.execute(() -> pollMembership(member, later));
+        }
+    }
+
+    private void lock(Path data) throws IOException {
+        Files.createDirectories(data);
+        FileChannel lock =
+                own(FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        if (lock.tryLock() == null) {
+            throw new IOException("another node is using " + data);
+        }
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.register(() -> {
+            try {
+                part.close();
+            } catch (Exception failure) {
+                throw new IOException("could not stop the node cleanly", failure);
+            }
+        });
+        return part;
+    }
+}

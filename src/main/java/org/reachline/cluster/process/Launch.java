@@ -1,0 +1,97 @@
+package org.reachline.cluster.process;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.node.Readiness;
+import org.reachline.transport.NettyTransport;
+import org.reachline.transport.Peer;
+
+/** Starts the nodes that are down, a few at a time, and waits until they are ready. */
+final class Launch {
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    /** How long it may take for one more node to be ready. */
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    /** A node that has just been killed can hold on to its port and its folder for a moment. */
+    private static final int MOST_STARTS = 3;
+
+    private record Started(Process process, int times) {}
+
+    private final Processes processes;
+    private final ClusterFile cluster;
+    private final NodeShare share;
+    private final Map<Peer, Started> started = new HashMap<>();
+
+    Launch(Processes processes, ClusterFile cluster, NodeShare share) {
+        this.processes = processes;
+        this.cluster = cluster;
+        this.share = share;
+    }
+
+    /** The catalog's members go first, since no node is ready without them. */
+    void run(List<Peer> nodes) throws IOException {
+        List<Peer> unready = new ArrayList<>(nodes);
+        unready.sort(Comparator.comparing(node -> !cluster.catalog().contains(node)));
+        int atOnce = cluster.catalog().size() + Runtime.getRuntime().availableProcessors();
+        Peer outsider = new Peer("cluster-up", Layout.HOST, 0, "");
+        try (NettyTransport transport = new NettyTransport(
+                outsider, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), cluster.credentials())) {
+            Stopwatch sinceProgress = Stopwatch.createStarted();
+            while (!unready.isEmpty()) {
+                Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();
+                for (Peer node : unready.subList(0, Math.min(atOnce, unready.size()))) {
+                    keepRunning(node);
+                    answers.put(node, Readiness.of(node, transport));
+                }
+                if (unready.removeIf(
+                        node -> answers.containsKey(node) && answers.get(node).join() && servesHttp(node))) {
+                    sinceProgress.reset().start();
+                } else if (sinceProgress.elapsed().compareTo(PATIENCE) > 0) {
+                    throw failure(unready.getFirst(), "did not become ready");
+                } else {
+                    Uninterruptibles.sleepUninterruptibly(POLL);
+                }
+            }
+        }
+    }
+
+    private void keepRunning(Peer node) throws IOException {
+        Started last = started.get(node);
+        if (last == null ? processes.find(node).isPresent() : last.process().isAlive()) {
+            return;
+        }
+        int times = last == null ? 0 : last.times();
+        if (times == MOST_STARTS) {
+            throw failure(node, "could not start");
+        }
+        started.put(node, new Started(processes.start(node, share), times + 1));
+    }
+
+    private boolean servesHttp(Peer node) {
+        if (!cluster.catalog().contains(node)) {
+            return true;
+        }
+        try (var _ = new Socket(node.host(), ClusterFile.apiPort(node))) {
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    private IOException failure(Peer node, String what) {
+        return new IOException(node.name() + " " + what + "; see " + processes.log(node));
+    }
+}

@@ -1,0 +1,89 @@
+package org.reachline.cluster.process;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.reachline.cluster.node.Node;
+import org.reachline.transport.Peer;
+
+/**
+ * The nodes of a local cluster. Each has two ports, one for its links and one for HTTP.
+ *
+ * @param threads of each node, or 0 for a share of the machine's
+ * @param memoryBytes of each node, or 0 for a share of the machine's
+ */
+record Layout(int version, String machine, int firstPort, int nodes, int threads, long memoryBytes) {
+    static final String HOST = "127.0.0.1";
+
+    private static final int VERSION = 1;
+    private static final int PORTS_PER_NODE = 2;
+    private static final int HIGHEST_PORT = 65_535;
+    private static final int MOST_NODES = 2_000;
+
+    /** Ports from 32768 up go to outgoing connections, one of which could take the port of a node that is down. */
+    private static final int LOWEST_CHOSEN_PORT = 10_000;
+
+    private static final int HIGHEST_CHOSEN_PORT = 32_000;
+    private static final int PORT_SEARCHES = 100;
+
+    Layout {
+        checkArgument(version == VERSION, "this cluster was made by another release");
+        checkArgument(nodes >= 1 && nodes <= MOST_NODES, "a cluster has 1 to %s nodes", MOST_NODES);
+        checkArgument(
+                firstPort > 0 && firstPort + PORTS_PER_NODE * nodes - 1 <= HIGHEST_PORT,
+                "%s nodes do not fit from port %s on",
+                nodes,
+                firstPort);
+    }
+
+    /** Lays out a new cluster from this port on, or from a free one if it is 0. */
+    static Layout create(int nodes, int port) throws IOException {
+        for (int search = 0; search < (port == 0 ? PORT_SEARCHES : 1); search++) {
+            int first = port != 0
+                    ? port
+                    : ThreadLocalRandom.current()
+                            .nextInt(LOWEST_CHOSEN_PORT, HIGHEST_CHOSEN_PORT - PORTS_PER_NODE * MOST_NODES);
+            Layout layout = new Layout(VERSION, Node.hostName(), first, nodes, 0, 0);
+            if (IntStream.range(first, first + PORTS_PER_NODE * nodes).allMatch(Layout::free)) {
+                return layout;
+            }
+        }
+        throw new IOException("the cluster needs " + PORTS_PER_NODE * nodes + " free ports in a row"
+                + (port == 0 ? "" : " from " + port + " on"));
+    }
+
+    /** Returns this layout with at least this many nodes, and with the limits that are not 0. */
+    Layout with(int leastNodes, int newThreads, long newMemoryBytes) {
+        return new Layout(
+                version,
+                machine,
+                firstPort,
+                Math.max(nodes, leastNodes),
+                newThreads == 0 ? threads : newThreads,
+                newMemoryBytes == 0 ? memoryBytes : newMemoryBytes);
+    }
+
+    List<Peer> peers() {
+        return IntStream.range(0, nodes)
+                .mapToObj(index -> new Peer("node-" + (index + 1), HOST, firstPort + PORTS_PER_NODE * index, machine))
+                .toList();
+    }
+
+    /** Returns the first members of the catalog: five, or three in a cluster of under eight. */
+    List<Peer> firstMembers() {
+        return peers().subList(0, nodes >= 8 ? 5 : Math.min(3, nodes));
+    }
+
+    private static boolean free(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+}

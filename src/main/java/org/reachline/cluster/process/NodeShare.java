@@ -1,0 +1,34 @@
+package org.reachline.cluster.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** One node's part of a machine that it shares with others. */
+record NodeShare(int threads, long memoryBytes) {
+    private static final double USABLE_MEMORY = 0.75;
+
+    /** What a node takes beside the memory of its engines. */
+    private static final long OVERHEAD_BYTES = 256 << 20;
+
+    private static final long LEAST_MEMORY_BYTES = 64 << 20;
+
+    /** Room on the heap for models, and for the catalog. It is taken only when it is needed. */
+    private static final long SPARE_HEAP_BYTES = 1 << 30;
+
+    static NodeShare of(Layout layout) {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long fairBytes =
+                Math.max(LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * machineBytes / layout.nodes()) - OVERHEAD_BYTES);
+        int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / layout.nodes());
+        return new NodeShare(
+                layout.threads() == 0 ? fairThreads : layout.threads(),
+                layout.memoryBytes() == 0 ? fairBytes : layout.memoryBytes());
+    }
+
+    /** Returns the flags that make a JVM size itself for this share and not for the machine. */
+    String javaOptions() {
+        return "-XX:ActiveProcessorCount=%d -Xms32m -Xmn%dm -Xmx%dm"
+                .formatted(threads, Math.min(24, 8 + 8 * threads), (memoryBytes + SPARE_HEAP_BYTES) >> 20);
+    }
+}

@@ -1,0 +1,83 @@
+package org.reachline.cluster.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.transport.Peer;
+
+/**
+ * Starts and finds the processes of a local cluster. Their ids and logs lie outside the nodes' folders, which may be
+ * wiped or restored at any time.
+ */
+final class Processes {
+    private static final String JAVA_OPTIONS = "REACHLINE_JAVA_OPTIONS";
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+    private final Path root;
+    private final List<String> command;
+
+    Processes(Path root, List<String> command) {
+        this.root = root;
+        this.command = List.copyOf(command);
+    }
+
+    Path clusterFile() {
+        return root.resolve("cluster.json");
+    }
+
+    Path data(Peer node) {
+        return root.resolve(node.name());
+    }
+
+    Path log(Peer node) {
+        return root.resolve("logs").resolve(node.name() + ".log");
+    }
+
+    /** Returns a node's process. One that has since taken its id, or has ended and not been reaped, is not it. */
+    Optional<ProcessHandle> find(Peer node) {
+        try {
+            String folder = data(node).toString();
+            return ProcessHandle.of(Long.parseLong(Files.readString(idFile(node))))
+                    .filter(process -> process.info()
+                            .commandLine()
+                            .filter(line -> line.contains(folder))
+                            .isPresent());
+        } catch (IOException | NumberFormatException neverStarted) {
+            return Optional.empty();
+        }
+    }
+
+    /** Starts a node that outlives this process and, where the system allows it, its terminal. */
+    Process start(Peer node, NodeShare share) throws IOException {
+        List<String> words = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
+        words.addAll(command);
+        words.addAll(List.of(
+                "node",
+                "--data",
+                data(node).toString(),
+                "--cluster",
+                clusterFile().toString()));
+        words.addAll(List.of("--name", node.name(), "--machine", node.machine()));
+        words.addAll(List.of("--host", node.host(), "--port", String.valueOf(node.port())));
+        words.addAll(
+                List.of("--threads", String.valueOf(share.threads()), "--memory", String.valueOf(share.memoryBytes())));
+        Files.createDirectories(log(node).getParent());
+        Files.createDirectories(idFile(node).getParent());
+        ProcessBuilder builder = new ProcessBuilder(words)
+                .directory(root.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
+        builder.environment().merge(JAVA_OPTIONS, share.javaOptions(), (users, ours) -> ours + " " + users);
+        Process process = builder.start();
+        process.getOutputStream().close();
+        Files.writeString(idFile(node), String.valueOf(process.pid()));
+        return process;
+    }
+
+    private Path idFile(Peer node) {
+        return root.resolve("pids").resolve(node.name());
+    }
+}

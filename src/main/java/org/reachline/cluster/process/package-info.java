@@ -1,0 +1,2 @@
+/** A cluster of node processes on this machine. */
+package org.reachline.cluster.process;

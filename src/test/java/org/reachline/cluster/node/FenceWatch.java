@@ -1,0 +1,105 @@
+package org.reachline.cluster.node;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.Frame;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.Vitals;
+import org.reachline.cluster.schedule.Lead;
+import org.reachline.store.Cbor;
+
+/** Watches the leaders from outside: none may accept a checkpoint or an answer from an attempt that it has replaced. */
+final class FenceWatch {
+    private record Started(long attempt, long step) {}
+
+    private record RunInTerm(String run, long term) {}
+
+    /** The part of a checkpoint record that is read here. */
+    record Checkpoints(long attempt, List<byte[]> entries) {}
+
+    private static final String CHECKPOINTS = "checkpoints/";
+
+    final List<String> breaches = new ArrayList<>();
+    private final SimulatedTime time;
+    private final Map<RunInTerm, Started> latest = new HashMap<>();
+    private final Set<Long> accepted = new HashSet<>();
+
+    FenceWatch(SimulatedTime time) {
+        this.time = time;
+    }
+
+    void sending(Frame<Order> frame) {
+        long term = termOf(frame);
+        for (Order order : frame.messages()) {
+            if (order instanceof Order.Start(AttemptSpec attempt, var _)) {
+                latest.merge(
+                        new RunInTerm(attempt.task().run(), term),
+                        new Started(attempt.number(), time.steps()),
+                        (known, next) -> next.attempt() > known.attempt() ? next : known);
+            } else if (order instanceof Order.Reply(var _, String run, TaskEnding.Answered answered, var _)) {
+                long attempt =
+                        answered.answer().unpack(SimulatedAttempt.Count.class).attempt();
+                if (accepted.add(attempt)) {
+                    check("an answer", new RunInTerm(run, term), attempt);
+                }
+            }
+        }
+    }
+
+    void writing(long term, Map<String, byte[]> puts) {
+        puts.forEach((key, value) -> {
+            if (key.startsWith(CHECKPOINTS)) {
+                byte[] newest = Cbor.read(Arrays.copyOfRange(value, 1, value.length), Checkpoints.class)
+                        .entries()
+                        .getFirst();
+                check(
+                        "a checkpoint",
+                        new RunInTerm(key.substring(CHECKPOINTS.length()), term),
+                        Cbor.read(newest, SimulatedAttempt.Count.class).attempt());
+            }
+        });
+    }
+
+    /** Gives each report the number of its run's latest attempt, which is what a leader with no fence would take it for. */
+    Packet disguise(Packet packet) {
+        if (!(packet instanceof Packet.Reports(Frame<Report> frame, Vitals vitals))) {
+            return packet;
+        }
+        List<Report> reports = frame.messages().stream()
+                .map(report -> switch (report) {
+                    case Report.Commit(String run, long attempt, int index, byte[] entry) ->
+                        new Report.Commit(run, latest(run, frame, attempt), index, entry);
+                    case Report.AttemptEnded(String run, long attempt, TaskEnding ending) ->
+                        new Report.AttemptEnded(run, latest(run, frame, attempt), ending);
+                    default -> report;
+                })
+                .toList();
+        return new Packet.Reports(new Frame<>(frame.session(), frame.received(), frame.first(), reports), vitals);
+    }
+
+    private long latest(String run, Frame<?> frame, long otherwise) {
+        return latest.getOrDefault(new RunInTerm(run, termOf(frame)), new Started(otherwise, 0))
+                .attempt();
+    }
+
+    private void check(String what, RunInTerm run, long attempt) {
+        Started newest = latest.get(run);
+        if (newest != null && newest.attempt() > attempt && newest.step() < time.steps()) {
+            breaches.add(
+                    what + " of attempt " + attempt + " was accepted after attempt " + newest.attempt() + " began");
+        }
+    }
+
+    private static long termOf(Frame<?> frame) {
+        return frame.session() >> Lead.COUNT_BITS;
+    }
+}

@@ -1,0 +1,105 @@
+package org.reachline.cluster.node;
+
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.check.JobWork;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.store.Cbor;
+import org.reachline.transport.Peer;
+
+/** An engine whose jobs are lists of {@link SimulatedTask}, and whose results add up their answers. */
+final class SimulatedEngine implements Engine {
+    private final Simulation simulation;
+    private final SimulatedNode.Life life;
+
+    SimulatedEngine(Simulation simulation, SimulatedNode.Life life) {
+        this.simulation = simulation;
+        this.life = life;
+    }
+
+    @Override
+    public Driver drive(JobSpec job, Duration age, TaskRequests requests) {
+        List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
+        for (SimulatedTask task : job.files().get(job.main()).unpack(SimulatedTask[].class)) {
+            TaskSpec spec = TaskSpec.of(
+                    Cbor.write(task),
+                    job.options(),
+                    job.options().reuse() ? "" : job.id(),
+                    task.forecast() ? task.states() : 0);
+            CompletableFuture<Order.Reply> reply = requests.ask(spec, task.entered());
+            if (task.entered()) {
+                replies.add(reply);
+            } else {
+                life.after(simulation.time.random.nextInt(3_000), () -> requests.withdraw(spec.run()));
+            }
+        }
+        CompletableFuture<JobEnding> ending = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> JobEnding.of(result(
+                        job, replies.stream().map(CompletableFuture::join).toList())));
+        Result cancelled = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "its driver was stopped");
+        return new Driver(ending, () -> ending.complete(JobEnding.of(cancelled)));
+    }
+
+    @Override
+    public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
+        SimulatedAttempt started = new SimulatedAttempt(simulation, life, attempt, checkpoints);
+        simulation.attempts.add(started);
+        return started;
+    }
+
+    @Override
+    public void abort(String run, long attempt) {}
+
+    @Override
+    public Set<String> storedRuns() {
+        return life.node().storedRuns;
+    }
+
+    @Override
+    public void discard(String run) {
+        life.node().storedRuns.remove(run);
+    }
+
+    @Override
+    public void useStoreNodes(List<Peer> nodes) {}
+
+    @Override
+    public long usedMemoryBytes() {
+        return 0;
+    }
+
+    @Override
+    public long freeDiskBytes() {
+        return life.node().diskFull ? 0 : Long.MAX_VALUE;
+    }
+
+    private Result result(JobSpec job, List<Order.Reply> replies) {
+        long states = 0;
+        long explored = 0;
+        for (Order.Reply reply : replies) {
+            if (!(reply.ending() instanceof TaskEnding.Answered answered)) {
+                return new Result.Unanswered(
+                        job.model(), job.id(), Status.FAILED, reply.ending().toString());
+            }
+            states += answered.states();
+            explored += reply.shared() ? 0 : answered.states();
+        }
+        // The time differs between drivers, which shows if one's result replaces another's.
+        JobWork work = new JobWork(explored, 0, 0, 0, 0, 0, simulation.time.nowMillis() / 1000.0);
+        return new Result.Complete(
+                job.model(), job.id(), BigInteger.valueOf(states), null, false, List.of(), List.of(), work);
+    }
+}

@@ -1,0 +1,123 @@
+package org.reachline.cluster.node;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.worker.Worker;
+import org.reachline.transport.Peer;
+
+/** A machine with a disk, and the real {@link Roles} in a process that can be paused, killed and started again. */
+final class SimulatedNode {
+    static final long MEMORY_BYTES = 3L << 30;
+    private static final long TICK_MILLIS = 100;
+
+    final Peer peer;
+    final Set<String> storedRuns = new HashSet<>();
+    boolean diskFull;
+    private final Simulation simulation;
+    private final int threads;
+    private Life life;
+
+    SimulatedNode(Simulation simulation, Peer peer, int threads) {
+        this.simulation = simulation;
+        this.peer = peer;
+        this.threads = threads;
+        life = new Life();
+    }
+
+    Life life() {
+        return life;
+    }
+
+    void crash() {
+        life.alive = false;
+        simulation.catalog.crash(peer);
+    }
+
+    void restart() {
+        crash();
+        life = new Life();
+    }
+
+    void pause(long millis) {
+        life.pausedUntilMillis = Math.max(life.pausedUntilMillis, simulation.time.nowMillis() + millis);
+    }
+
+    /** One process. Its events run in order, and not while it is paused. */
+    final class Life implements Environment {
+        final Roles roles;
+        private final Queue<Runnable> ready = new ArrayDeque<>();
+        private boolean alive = true;
+        private long pausedUntilMillis;
+
+        private Life() {
+            Worker worker = new Worker(
+                    new Report.Hello(peer, threads, MEMORY_BYTES),
+                    simulation.members,
+                    simulation.time.random.nextLong(),
+                    new SimulatedEngine(simulation, this),
+                    this);
+            roles = new Roles(peer, simulation.catalog.viewOf(peer), worker, this, simulation.limits);
+            after(simulation.time.random.nextLong(TICK_MILLIS), this::tick);
+        }
+
+        SimulatedNode node() {
+            return SimulatedNode.this;
+        }
+
+        boolean alive() {
+            return alive;
+        }
+
+        boolean active() {
+            return alive && nowMillis() >= pausedUntilMillis;
+        }
+
+        void after(long millis, Runnable action) {
+            simulation.time.after(millis, () -> execute(action));
+        }
+
+        @Override
+        public void execute(Runnable action) {
+            if (alive && ready.add(action) && ready.size() == 1) {
+                simulation.time.after(0, this::runBatch);
+            }
+        }
+
+        @Override
+        public long nowMillis() {
+            return simulation.time.nowMillis();
+        }
+
+        @Override
+        public long wallMillis() {
+            return nowMillis();
+        }
+
+        @Override
+        public void send(Peer to, Packet packet) {
+            simulation.send(SimulatedNode.this, simulation.node(to), packet);
+        }
+
+        private void runBatch() {
+            if (active()) {
+                List<Runnable> batch = List.copyOf(ready);
+                ready.clear();
+                batch.forEach(Runnable::run);
+                roles.flush();
+            } else if (alive) {
+                simulation.time.after(pausedUntilMillis - nowMillis(), this::runBatch);
+            }
+        }
+
+        private void tick() {
+            roles.tick();
+            after(TICK_MILLIS, this::tick);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.store.Cbor;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Peer;
+
+/** A whole cluster's scheduling, on one thread and from one seed. Only the engines, the catalog and the network are fakes. */
+final class Simulation {
+    private static final long ELECTION_MILLIS = 2_000;
+    private static final long LATENCY_MILLIS = 2;
+
+    /** A link in one direction. */
+    record Link(SimulatedNode from, SimulatedNode to) {}
+
+    final SimulatedTime time;
+    final List<Peer> members;
+    final FenceWatch fence;
+    final SimulatedCatalog catalog;
+    final LedgerLimits limits;
+    final List<SimulatedNode> nodes = new ArrayList<>();
+    final List<SimulatedAttempt> attempts = new ArrayList<>();
+    final List<SimulatedClient> clients = new ArrayList<>();
+    final Set<Link> cuts = new HashSet<>();
+    private final Map<Peer, SimulatedNode> byPeer = new HashMap<>();
+
+    /** The share of packets that is lost, and likewise of those that are repeated and those that are slow. */
+    double unreliability;
+
+    boolean fenced = true;
+
+    Simulation(long seed, int size, int threads, LedgerLimits limits) {
+        this.limits = limits;
+        time = new SimulatedTime(seed);
+        fence = new FenceWatch(time);
+        members =
+                IntStream.range(0, Math.min(3, size)).mapToObj(Simulation::peer).toList();
+        catalog = new SimulatedCatalog(time, members, fence);
+        IntStream.range(0, size).forEach(_ -> addNode(threads));
+        holdElections();
+    }
+
+    /** Returns a cluster of one-core nodes that have all joined. */
+    static Simulation settled(int size) {
+        Simulation simulation = new Simulation(1, size, 1, LedgerLimits.DEFAULT);
+        simulation.time.pass(3_000);
+        return simulation;
+    }
+
+    void addNode(int threads) {
+        SimulatedNode node = new SimulatedNode(this, peer(nodes.size()), threads);
+        nodes.add(node);
+        byPeer.put(node.peer, node);
+    }
+
+    SimulatedNode node(Peer peer) {
+        return byPeer.get(peer);
+    }
+
+    SimulatedClient submit(String owner, CheckOptions options, List<SimulatedTask> tasks) {
+        clients.add(new SimulatedClient(this, "job-" + clients.size(), owner, options, tasks));
+        return clients.getLast();
+    }
+
+    boolean isCut(SimulatedNode from, SimulatedNode to) {
+        return !cuts.isEmpty() && cuts.contains(new Link(from, to));
+    }
+
+    void send(SimulatedNode from, SimulatedNode to, Packet packet) {
+        if (packet instanceof Packet.Orders orders) {
+            fence.sending(orders.frame());
+        }
+        if (isCut(from, to) || time.chance(unreliability)) {
+            return;
+        }
+        byte[] bytes = Cbor.write(packet);
+        for (int copies = time.chance(unreliability) ? 2 : 1; copies > 0; copies--) {
+            // A sound link keeps packets in order, as the real transport does.
+            time.after(
+                    time.chance(2 * unreliability) ? time.random.nextInt(2_000) : LATENCY_MILLIS,
+                    () -> deliver(to.life(), Cbor.read(bytes, Packet.class)));
+        }
+    }
+
+    /** Runs until every job has ended, and checks each promise. */
+    void finish(long limitMillis) {
+        for (long waited = 0;
+                waited < limitMillis && !clients.stream().allMatch(SimulatedClient::done);
+                waited += 500) {
+            time.pass(500);
+        }
+        assertThat(fence.breaches).as("breaches of the fence").isEmpty();
+        for (SimulatedClient client : clients) {
+            assertThat(client.done()).as("%s has ended", client.job.model()).isTrue();
+            assertThat(client.breaches).isEmpty();
+        }
+    }
+
+    private void deliver(SimulatedNode.Life to, Packet packet) {
+        to.execute(() -> to.roles.receive(fenced ? packet : fence.disguise(packet)));
+    }
+
+    private void holdElections() {
+        List<Peer> candidates =
+                members.stream().filter(member -> node(member).life().active()).toList();
+        if ((catalog.vacant() || !candidates.contains(catalog.leader())) && !candidates.isEmpty()) {
+            catalog.elect(time.pick(candidates));
+        }
+        time.after(ELECTION_MILLIS, this::holdElections);
+    }
+
+    private static Peer peer(int index) {
+        return new Peer("node-" + index, "host", index, "machine-" + index / 2);
+    }
+}

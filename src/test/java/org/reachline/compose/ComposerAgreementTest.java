@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.canonical.CanonicalTask;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
@@ -25,6 +26,17 @@ class ComposerAgreementTest {
                 .parallel()
                 .forEach(seed -> assertAgrees(composer, RandomModels.task(seed), "seed " + seed));
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void answersTasksInCanonicalOrderWhereKeptPlacesChangeTheirIndexes() {
+        LongStream.range(-SEEDS, 0)
+                .parallel()
+                .forEach(seed -> assertAgrees(
+                        composer,
+                        CanonicalTask.decode(
+                                CanonicalTask.of(RandomModels.task(seed)).bytes()),
+                        "seed " + seed));
     }
 
     static void assertAgrees(Composer composer, Task task, String description) {

@@ -64,6 +64,11 @@ public final class Carry {
 
     /** Returns a filter for the source states that lead to this target state. */
     public Relation leadingTo(int[] target) {
+        int[] fresh = target.clone();
+        bySource.values().forEach(kept -> fresh[kept.target()] = 0);
+        if (Arrays.stream(fresh).anyMatch(value -> value != 0)) {
+            return relations.union(List.of());
+        }
         Relation filter = Relation.IDENTITY;
         for (int level = bySource.keySet().stream().reduce(-1, Math::max); level >= 0; level--) {
             Reshaping.Carried kept = bySource.get(level);

@@ -52,6 +52,7 @@ public final class Coordinator extends Actor implements Exploration {
     private @Nullable Tracer tracer;
     private long checkpointNanos;
     private int recoveries;
+    private int epoch;
 
     /** The outcome is held back until {@code freed} completes. */
     public Coordinator(Session session, CheckOptions options, CheckpointLog log, CompletableFuture<Void> freed) {
@@ -111,8 +112,7 @@ public final class Coordinator extends Actor implements Exploration {
         boolean spread = options.spread() > 1 || !manifest.segments().isEmpty();
         List<Order.Adoption> adoptions = manifest.adoptions(session.group());
         Shape shape = Shape.of(session.graph(manifest.encoding()));
-        balancer = new Balancer(
-                session, shape, spread, balancer == null ? 0 : balancer.layout().epoch() + 1);
+        balancer = new Balancer(session, shape, spread, epoch + 1);
         ledger = null;
         tracer = null;
         checkpoints.continueFrom(manifest);
@@ -140,6 +140,7 @@ public final class Coordinator extends Actor implements Exploration {
         }
         LOG.debug(
                 "epoch {}: {} owners by {} bits, at {}", layout.epoch(), layout.owners(), layout.ownerBits(), progress);
+        epoch = layout.epoch();
         waves.send(new Order.Arrange(layout), _ -> restore());
     }
 
@@ -236,7 +237,7 @@ public final class Coordinator extends Actor implements Exploration {
 
     private void trace(boolean complete, List<Note.Found> findings) {
         LOG.debug("explored: {}", ledger().counts());
-        tracer = new Tracer(ledger(), balancer().layout().epoch(), findings, waves::tell);
+        tracer = new Tracer(ledger(), epoch, findings, waves::tell);
         awaitTraces(tracer, complete);
     }
 

@@ -4,7 +4,9 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.reachline.explore.Assignment;
@@ -31,8 +33,15 @@ public final class NodeExplorer implements Explorer {
     private final RunFolders folders;
     private final MemoryPool memory;
     private final TaskSource tasks;
-    private final ExecutorService disk = Executors.newFixedThreadPool(
-            DISK_THREADS, Thread.ofPlatform().daemon().name("explore-disk-", 0).factory());
+    private final ExecutorService disk = new ThreadPoolExecutor(
+            DISK_THREADS,
+            DISK_THREADS,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("explore-disk-", 0).factory(),
+            // Only workers that are about to stop still ask for the disk once it is closed.
+            new ThreadPoolExecutor.DiscardPolicy());
     private final Host host = new Host(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, TaskSource tasks) {

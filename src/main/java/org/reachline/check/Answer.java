@@ -1,4 +1,6 @@
 package org.reachline.check;
+import java.math.BigInteger;
+import org.reachline.task.Share;
 
 import java.util.List;
 import org.reachline.compose.ComponentUse;
@@ -11,6 +13,15 @@ import org.reachline.task.Work;
  * @param components the component spaces that this run built or reused
  */
 public record Answer(Outcome outcome, Source source, List<ComponentUse> components) {
+    /** Returns the number of states, or the largest long if there are more. */
+    long states() {
+        return outcome.shares().stream()
+                .map(Share::states)
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValueExact();
+    }
+
     /** Returns the answer of a run that did no work but take this outcome from another. */
     public static Answer reusing(Outcome outcome) {
         long entered = outcome.shares().stream()

@@ -1,4 +1,5 @@
 package org.reachline.check;
+import com.google.common.base.Stopwatch;
 
 import java.math.BigInteger;
 import java.time.Duration;
@@ -34,16 +35,15 @@ public final class Planner implements AutoCloseable {
 
     private final StoredResults results;
     private final Composer composer;
-    private final HeadStarts headStarts;
+    private final Savings savings;
     private final ExecutorService planners = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
-    private final Publisher publisher = new Publisher();
 
     /** Makes the planner of a process that works on this many threads. */
     public Planner(Store store, MemoryPool memory, int threads) {
         results = new StoredResults(store);
         composer = new Composer(store, memory);
-        headStarts = new HeadStarts(threads);
+        savings = new Savings(threads);
     }
 
     /** Whether these options let a task take the result of an identical one. A forced method is always run. */
@@ -54,7 +54,7 @@ public final class Planner implements AutoCloseable {
     /** Returns the stored answer, if there is one and the options allow it. May block. */
     public Optional<Answer> stored(byte[] task, CheckOptions options) {
         return mayShareResults(options)
-                ? publisher.pending(task).or(() -> results.outcome(task)).map(Answer::reusing)
+                ? results.outcome(task).map(Answer::reusing)
                 : Optional.empty();
     }
 
@@ -86,27 +86,34 @@ public final class Planner implements AutoCloseable {
     /** Waits until the results so far are stored. */
     @Override
     public void close() {
-        publisher.close();
+        results.close();
     }
 
-    private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
+    private Answer answer(byte[] task, CheckOptions options, IntSupplier threads, PlannedRun run) {
         if (!options.reuse()) {
             return run.awaitExploration();
         }
-        long startNanos = System.nanoTime();
-        Task task = CanonicalTask.decode(bytes);
-        Answer answer;
-        if (options.method() == Method.COMPOSE) {
-            answer = compose(task, _ -> run.throwIfCancelled());
-        } else if (options.method() == Method.EXPLORE || options.spread() > 0) {
-            answer = run.awaitExploration();
-        } else {
-            Race race = new Race(run, threads, new Pace(headStarts, results.forecast(task)), options.maxStates());
-            answer = race.decide(budget -> compose(task, budget));
-            run.stopExploring();
-        }
+        Answer answer = switch (options.method()) {
+            case COMPOSE -> compose(CanonicalTask.decode(task), _ -> run.throwIfCancelled());
+            case EXPLORE -> run.awaitExploration();
+            case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(CanonicalTask.decode(task), options, threads, run);
+        };
         if (answer.outcome().complete()) {
-            remember(bytes, task, answer, mayShareResults(options), Duration.ofNanos(System.nanoTime() - startNanos));
+            results.putOutcome(task, answer.outcome());
+        }
+        return answer;
+    }
+
+    private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Pace pace = new Pace(savings, results.forecast(task));
+        Answer answer = new Race(run, threads, pace, options.maxStates()).decide(budget -> compose(task, budget));
+        run.stopExploring();
+        if (answer.outcome().complete()) {
+            Forecast forecast = pace.settle(answer.states(), answer.source() == Source.COMPOSED, stopwatch.elapsed());
+            if (forecast.millis() >= MIN_FORECAST_MILLIS) {
+                results.putForecast(task, forecast);
+            }
         }
         return answer;
     }
@@ -114,23 +121,5 @@ public final class Planner implements AutoCloseable {
     private Answer compose(Task task, Budget budget) {
         Composition composition = composer.compose(task, budget);
         return new Answer(composition.outcome(), Source.COMPOSED, composition.components());
-    }
-
-    private void remember(byte[] bytes, Task task, Answer answer, boolean raced, Duration elapsed) {
-        long states = answer.outcome().shares().stream()
-                .map(Share::states)
-                .reduce(BigInteger.ZERO, BigInteger::add)
-                .min(BigInteger.valueOf(Long.MAX_VALUE))
-                .longValueExact();
-        boolean composed = answer.source() == Source.COMPOSED;
-        if (composed) {
-            headStarts.deposit((long) (states * Pace.MIN_NANOS_PER_STATE));
-        }
-        publisher.publish(bytes, answer.outcome(), () -> {
-            results.putOutcome(bytes, answer.outcome());
-            if (raced && elapsed.toMillis() >= MIN_FORECAST_MILLIS) {
-                results.putForecast(task, new Forecast(states, composed, elapsed.toMillis()));
-            }
-        });
     }
 }

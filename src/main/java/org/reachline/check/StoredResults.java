@@ -11,15 +11,15 @@ import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 
-/** The outcomes and forecasts in a store. Thread-safe; calls may block. */
-final class StoredResults {
+/** The outcomes and forecasts in a store. Thread-safe; reads may block, and writes go on in the background. */
+final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] FORECAST = "forecast 1 ".getBytes(StandardCharsets.US_ASCII);
 
-    private final Store store;
+    private final WriteBehind store;
 
     StoredResults(Store store) {
-        this.store = store;
+        this.store = new WriteBehind(store);
     }
 
     Optional<Outcome> outcome(byte[] task) {
@@ -39,7 +39,9 @@ final class StoredResults {
         store.put(forecastKey(task), Cbor.write(forecast));
     }
 
-    private static byte[] forecastKey(Task task) {
+    @Override public void close() { store.close(); }
+
+private static byte[] forecastKey(Task task) {
         return Bytes.concat(FORECAST, Longs.toByteArray(TaskShape.of(task)));
     }
 }

@@ -1,0 +1,28 @@
+package org.reachline.check;
+
+import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+/** An exploration that ends when a test completes its outcome, or when it is suspended or cancelled. */
+record FakeExploration(int threads, CompletableFuture<Outcome> outcome) implements Exploration {
+    FakeExploration() {
+        this(1, new CompletableFuture<>());
+    }
+
+    @Override
+    public Progress progress() {
+        return Progress.NONE;
+    }
+
+    @Override
+    public void suspend() {
+        outcome.completeExceptionally(new InterruptedAttemptException("suspended"));
+    }
+
+    @Override
+    public void cancel() {
+        outcome.completeExceptionally(Failures.cancelled());
+    }
+}

@@ -23,15 +23,14 @@ import org.reachline.task.Work;
  * Takes one model to its result. It keeps the tasks on its {@link Agenda} under way, side by side, and cancels those
  * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
  */
-public final class JobDriver implements Job {
-    private final String name;
-    private final String job;
+final class JobDriver implements Job {
+    private final JobLabel label;
     private final ParsedModel parsed;
     private final CheckOptions options;
     private final TaskRunner runner;
     private final Executor steps;
     private final Agenda agenda;
-    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     /** By their entries. Only steps change these two. */
@@ -40,9 +39,8 @@ public final class JobDriver implements Job {
     private volatile Work work = Work.NONE;
 
     private JobDriver(
-            String name, String job, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
-        this.name = name;
-        this.job = job;
+            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+        this.label = label;
         this.parsed = parsed;
         this.options = options;
         this.runner = runner;
@@ -50,10 +48,9 @@ public final class JobDriver implements Job {
         agenda = new Agenda(parsed.model());
     }
 
-    /** Starts a job. {@code name} and {@code job} only label its result. */
-    public static JobDriver start(
-            String name, String job, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
-        JobDriver driver = new JobDriver(name, job, parsed, options, runner, executor);
+    static JobDriver start(
+            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+        JobDriver driver = new JobDriver(label, parsed, options, runner, executor);
         driver.step(() -> {});
         return driver;
     }
@@ -77,7 +74,7 @@ public final class JobDriver implements Job {
 
     @Override
     public void cancel() {
-        step(() -> finish(Result.Unanswered.cancelled(name, job)));
+        step(() -> finish(label.cancelled()));
     }
 
     private void step(Runnable event) {
@@ -91,7 +88,7 @@ public final class JobDriver implements Job {
                     conclude().ifPresentOrElse(this::finish, () -> pursue(items));
                 }
             } catch (RuntimeException | Error failure) {
-                finish(new Result.Unanswered(name, job, Status.FAILED, Failures.describe(failure)));
+                finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
             }
         });
     }
@@ -99,11 +96,11 @@ public final class JobDriver implements Job {
     private Optional<Result> conclude() {
         Optional<Witness> finding = options.failFast() ? agenda.finding() : Optional.empty();
         return finding.<Result>map(found ->
-                        new Result.Stopped(name, job, agenda.counterexamples().of(found), jobWork()))
-                .or(() -> agenda.error().map(error -> new Result.Unanswered(name, job, Status.FAILED, error)))
+                        new Result.Stopped(label.model(), label.job(), agenda.counterexamples().of(found), label.timed(work)))
+                .or(() -> agenda.error().map(error -> label.unanswered(Status.FAILED, error)))
                 .or(() -> agenda.cover()
                         .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples())
-                                .result(name, job, this::jobWork)));
+                                .result(label, work)));
     }
 
     private void pursue(List<Agenda.Item> items) {
@@ -148,9 +145,7 @@ public final class JobDriver implements Job {
                 + part.canonical().restoreNames(Failures.describe(failure));
     }
 
-    private JobWork jobWork() {
-        return JobWork.of(work, stopwatch.elapsed());
-    }
+    
 
     private void finish(Result last) {
         List.copyOf(underWay.keySet()).forEach(this::drop);

@@ -11,8 +11,7 @@ import org.reachline.task.Progress;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
 public final class LocalJob implements Job {
-    private final String name;
-    private final String id;
+    private final JobLabel label;
     private final Supplier<ParsedModel> model;
     private final CheckOptions options;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -23,8 +22,7 @@ public final class LocalJob implements Job {
     private volatile Progress lastProgress = Progress.NONE;
 
     public LocalJob(String name, String id, Supplier<ParsedModel> model, CheckOptions options) {
-        this.name = name;
-        this.id = id;
+        label = JobLabel.now(name, id);
         this.model = model;
         this.options = options;
     }
@@ -32,7 +30,7 @@ public final class LocalJob implements Job {
     /** Reads the model on the calling thread, and starts on its tasks. */
     public void begin(TaskRunner runner, Executor executor) {
         try {
-            JobDriver started = JobDriver.start(name, id, model.get(), options, runner, executor);
+            JobDriver started = JobDriver.start(label, model.get(), options, runner, executor);
             driver = started;
             var _ = result.thenRun(started::cancel);
             var _ = started.result().thenAccept(last -> {
@@ -41,9 +39,9 @@ public final class LocalJob implements Job {
                 result.complete(last);
             });
         } catch (ModelException invalid) {
-            result.complete(new Result.Unanswered(name, id, Status.INVALID, String.valueOf(invalid.getMessage())));
+            result.complete(label.unanswered( Status.INVALID, String.valueOf(invalid.getMessage())));
         } catch (RuntimeException | Error failure) {
-            result.complete(new Result.Unanswered(name, id, Status.FAILED, Failures.describe(failure)));
+            result.complete(label.unanswered( Status.FAILED, Failures.describe(failure)));
         }
     }
 
@@ -60,6 +58,6 @@ public final class LocalJob implements Job {
 
     @Override
     public void cancel() {
-        result.complete(Result.Unanswered.cancelled(name, id));
+        result.complete(label.cancelled());
     }
 }

@@ -1,4 +1,5 @@
 package org.reachline.check;
+import java.nio.ByteBuffer;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ public final class SharedRuns implements TaskRunner {
     private final TaskRunner runner;
     private final Map<Key, Shared> underWay = new HashMap<>();
 
-    private record Key(TaskKey task, CheckOptions options) {}
+    private record Key(ByteBuffer task, CheckOptions options) {}
 
     private record Shared(TaskRun run, List<Claim> claims) {}
 
@@ -30,7 +31,7 @@ public final class SharedRuns implements TaskRunner {
         if (!Planner.mayShareResults(options)) {
             return runner.start(task, options);
         }
-        Key key = new Key(new TaskKey(task), options);
+        Key key = new Key(ByteBuffer.wrap(task), options);
         Claim claim;
         boolean first;
         synchronized (this) {

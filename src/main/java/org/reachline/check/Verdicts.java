@@ -1,4 +1,5 @@
 package org.reachline.check;
+import org.reachline.task.Work;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,17 +40,16 @@ final class Verdicts {
         }
     }
 
-    Result.Complete result(String name, String job, Supplier<JobWork> work) {
+    Result.Complete result(JobLabel label, Work work) {
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
-                name,
-                job,
+                label.model(), label.job(),
                 shares.stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add),
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),
                 configurations,
                 Warnings.of(parsed, shares),
-                work.get());
+                label.timed(work));
     }
 
     /** Returns the deadlock first, and then the violations by name. */

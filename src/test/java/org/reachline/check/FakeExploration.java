@@ -5,10 +5,9 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
-/** An exploration that ends when a test completes its outcome, or when it is suspended or cancelled. */
-record FakeExploration(int threads, CompletableFuture<Outcome> outcome) implements Exploration {
-    FakeExploration() {
-        this(1, new CompletableFuture<>());
+/** An exploration that ends when a test completes its outcome, or when it is cancelled. */
+record FakeExploration(int threads, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> suspended) implements Exploration {
+    FakeExploration(int threads) { this(threads, new CompletableFuture<>(), new CompletableFuture<>());
     }
 
     @Override
@@ -18,7 +17,7 @@ record FakeExploration(int threads, CompletableFuture<Outcome> outcome) implemen
 
     @Override
     public void suspend() {
-        outcome.completeExceptionally(new InterruptedAttemptException("suspended"));
+        suspended.complete(true);
     }
 
     @Override

@@ -1,4 +1,5 @@
 package org.reachline.check;
+import org.reachline.explore.InterruptedAttemptException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,7 +71,10 @@ final class LocalRunnerTest {
     void aLongExplorationGrowsIntoIdleThreadsAndReportsNoResumption() throws InterruptedException {
         try (LocalRunner runner = runner(8)) {
             TaskRun run = startNeeded(runner, 0);
-            assertThat(attempts.get(0).take().threads()).isEqualTo(1);
+            FakeExploration small = attempts.get(0).take();
+assertThat(small.threads()).isEqualTo(1);
+small.suspended().join();
+small.outcome().completeExceptionally(new InterruptedAttemptException("suspended"));
 
             FakeExploration grown = attempts.get(0).take();
             grown.outcome().complete(new Outcome(true, List.of(), List.of(), new Work(70, 0, 0, 0, 30, 0)));
@@ -82,7 +86,7 @@ final class LocalRunnerTest {
 
     private LocalRunner runner(int threads) {
         LocalEngine engine = (task, _, count) -> {
-            FakeExploration exploration = new FakeExploration(count, new CompletableFuture<>());
+            FakeExploration exploration = new FakeExploration(count);
             attempts.get(task[0]).add(exploration);
             return exploration;
         };

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.reachline.language.diagnostic.Budget;
+import org.reachline.compose.Budget;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.testing.Models;
@@ -16,7 +16,7 @@ final class RaceTest {
     private static final Outcome OUTCOME = PlainExplorer.explore(Models.parse(Models.PUSHER));
     private static final Answer COMPOSED = new Answer(OUTCOME, Source.COMPOSED, List.of());
 
-    private final FakeExploration exploration = new FakeExploration();
+    private final FakeExploration exploration = new FakeExploration(1);
     private final PlannedRun run = new PlannedRun(() -> exploration);
     private final Race race = new Race(run, () -> 1, new Pace(new Savings(0), Optional.empty()), Long.MAX_VALUE);
 

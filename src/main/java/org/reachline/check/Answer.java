@@ -1,10 +1,10 @@
 package org.reachline.check;
-import java.math.BigInteger;
-import org.reachline.task.Share;
 
+import java.math.BigInteger;
 import java.util.List;
 import org.reachline.compose.ComponentUse;
 import org.reachline.task.Outcome;
+import org.reachline.task.Share;
 import org.reachline.task.Work;
 
 /**

@@ -1,11 +1,8 @@
 package org.reachline.check;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.Replay;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -18,24 +15,16 @@ import org.reachline.task.Witness;
 record Counterexamples(Model model, Interpreter interpreter, Routes routes) {
     /** Throws {@link IllegalStateException} if the path is none, or does not end as the witness claims. */
     Counterexample of(Witness finding) {
-        List<Move> moves = routes.fromStart(finding).moves();
+        Witness whole = routes.fromStart(finding);
+        new Witnesses(model, interpreter).verify(whole);
         Goal goal = finding.goal();
         Configuration configuration = model.configurations().get(goal.configuration());
         boolean deadlock = goal.kind() == Goal.Kind.DEADLOCK;
-        Replay replay = interpreter.replay(interpreter.initial(), moves);
-        checkState(
-                replay.complete()
-                        && replay.end().configuration() == goal.configuration()
-                        && (deadlock
-                                ? interpreter.isDeadlock(replay.end())
-                                : interpreter.violated(replay.end()).contains(goal.index())),
-                "a counterexample for configuration %s does not replay",
-                configuration.name());
         return new Counterexample(
                 deadlock ? Counterexample.Kind.DEADLOCK : Counterexample.Kind.INVARIANT,
                 deadlock ? null : configuration.invariants().get(goal.index()).name(),
                 configuration.name(),
-                name(moves));
+                name(whole.moves()));
     }
 
     private List<Counterexample.Entry> name(List<Move> moves) {

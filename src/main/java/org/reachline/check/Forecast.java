@@ -1,6 +1,5 @@
 package org.reachline.check;
 
-
 /**
  * What happened to the latest similar task. It steers scheduling and never an answer.
  *

@@ -3,7 +3,6 @@ package org.reachline.check;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +29,7 @@ final class JobDriver implements Job {
     private final TaskRunner runner;
     private final Executor steps;
     private final Agenda agenda;
-    
+
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     /** By their entries. Only steps change these two. */
@@ -38,8 +37,7 @@ final class JobDriver implements Job {
 
     private volatile Work work = Work.NONE;
 
-    private JobDriver(
-            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+    private JobDriver(JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
         this.label = label;
         this.parsed = parsed;
         this.options = options;
@@ -95,12 +93,11 @@ final class JobDriver implements Job {
 
     private Optional<Result> conclude() {
         Optional<Witness> finding = options.failFast() ? agenda.finding() : Optional.empty();
-        return finding.<Result>map(found ->
-                        new Result.Stopped(label.model(), label.job(), agenda.counterexamples().of(found), label.timed(work)))
+        return finding.<Result>map(found -> new Result.Stopped(
+                        label.model(), label.job(), agenda.counterexamples().of(found), label.timed(work)))
                 .or(() -> agenda.error().map(error -> label.unanswered(Status.FAILED, error)))
                 .or(() -> agenda.cover()
-                        .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples())
-                                .result(label, work)));
+                        .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples()).result(label, work)));
     }
 
     private void pursue(List<Agenda.Item> items) {
@@ -144,8 +141,6 @@ final class JobDriver implements Job {
         return (names.size() == 1 ? "configuration " : "configurations ") + String.join(", ", names) + ": "
                 + part.canonical().restoreNames(Failures.describe(failure));
     }
-
-    
 
     private void finish(Result last) {
         List.copyOf(underWay.keySet()).forEach(this::drop);

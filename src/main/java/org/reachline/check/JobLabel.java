@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import java.time.Duration;
 import org.reachline.task.Work;
+
 /** What a job's result is labelled with: the model's name, the job's id, and the time since it was submitted. */
 record JobLabel(String model, String job, long submittedNanos) {
     static JobLabel now(String model, String job) {

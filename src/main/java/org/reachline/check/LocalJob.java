@@ -39,9 +39,9 @@ public final class LocalJob implements Job {
                 result.complete(last);
             });
         } catch (ModelException invalid) {
-            result.complete(label.unanswered( Status.INVALID, String.valueOf(invalid.getMessage())));
+            result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
         } catch (RuntimeException | Error failure) {
-            result.complete(label.unanswered( Status.FAILED, Failures.describe(failure)));
+            result.complete(label.unanswered(Status.FAILED, Failures.describe(failure)));
         }
     }
 

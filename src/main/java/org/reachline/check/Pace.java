@@ -3,6 +3,7 @@ package org.reachline.check;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+
 /**
  * How much time one composition has earned, against the exploration that it competes with. One thread uses it.
  *
@@ -61,7 +62,8 @@ final class Pace {
     }
 
     boolean mayCompose() {
-        return composedNanos <= Math.max(drawnNanos, trustedNanos) + SHARE * Math.max((double) expectedNanos, exploredNanos);
+        return composedNanos
+                <= Math.max(drawnNanos, trustedNanos) + SHARE * Math.max((double) expectedNanos, exploredNanos);
     }
 
     /** Settles the account of a race for this many states, and returns what it teaches. */

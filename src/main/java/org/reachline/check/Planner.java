@@ -1,8 +1,6 @@
 package org.reachline.check;
-import com.google.common.base.Stopwatch;
 
-import java.math.BigInteger;
-import java.time.Duration;
+import com.google.common.base.Stopwatch;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -13,11 +11,11 @@ import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
 import org.reachline.compose.Composition;
 import org.reachline.explore.Exploration;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.CheckOptions.Method;
 import org.reachline.task.MemoryPool;
-import org.reachline.task.Share;
 import org.reachline.task.Task;
 
 /**
@@ -53,9 +51,7 @@ public final class Planner implements AutoCloseable {
 
     /** Returns the stored answer, if there is one and the options allow it. May block. */
     public Optional<Answer> stored(byte[] task, CheckOptions options) {
-        return mayShareResults(options)
-                ? results.outcome(task).map(Answer::reusing)
-                : Optional.empty();
+        return mayShareResults(options) ? results.outcome(task).map(Answer::reusing) : Optional.empty();
     }
 
     /** Returns what happened to the latest similar task that took a while. May block. */
@@ -96,7 +92,8 @@ public final class Planner implements AutoCloseable {
         Answer answer = switch (options.method()) {
             case COMPOSE -> compose(CanonicalTask.decode(task), _ -> run.throwIfCancelled());
             case EXPLORE -> run.awaitExploration();
-            case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(CanonicalTask.decode(task), options, threads, run);
+            case AUTO ->
+                options.spread() > 0 ? run.awaitExploration() : race(CanonicalTask.decode(task), options, threads, run);
         };
         if (answer.outcome().complete()) {
             results.putOutcome(task, answer.outcome());
@@ -120,6 +117,7 @@ public final class Planner implements AutoCloseable {
 
     private Answer compose(Task task, Budget budget) {
         Composition composition = composer.compose(task, budget);
+        composition.outcome().witnesses().forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
         return new Answer(composition.outcome(), Source.COMPOSED, composition.components());
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * The processor time that a process may risk on compositions. Those that win pay in what exploring would have cost, so
  * all losses together never exceed the gains by more than a small opening balance. Thread-safe.

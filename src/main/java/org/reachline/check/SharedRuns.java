@@ -1,6 +1,6 @@
 package org.reachline.check;
-import java.nio.ByteBuffer;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -39,9 +39,12 @@ final class StoredResults implements AutoCloseable {
         store.put(forecastKey(task), Cbor.write(forecast));
     }
 
-    @Override public void close() { store.close(); }
+    @Override
+    public void close() {
+        store.close();
+    }
 
-private static byte[] forecastKey(Task task) {
+    private static byte[] forecastKey(Task task) {
         return Bytes.concat(FORECAST, Longs.toByteArray(TaskShape.of(task)));
     }
 }

@@ -1,5 +1,4 @@
 package org.reachline.check;
-import org.reachline.task.Work;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,9 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.reachline.language.ParsedModel;
 import org.reachline.task.Share;
+import org.reachline.task.Work;
 import org.reachline.warning.Warnings;
 
 /** Joins the complete answers for all entered groups into the verdict on the model. */
@@ -43,7 +42,8 @@ final class Verdicts {
     Result.Complete result(JobLabel label, Work work) {
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
-                label.model(), label.job(),
+                label.model(),
+                label.job(),
                 shares.stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add),
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),

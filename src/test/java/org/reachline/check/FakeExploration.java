@@ -2,12 +2,14 @@ package org.reachline.check;
 
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Exploration;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
+
 /** An exploration that ends when a test completes its outcome, or when it is cancelled. */
-record FakeExploration(int threads, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> suspended) implements Exploration {
-    FakeExploration(int threads) { this(threads, new CompletableFuture<>(), new CompletableFuture<>());
+record FakeExploration(int threads, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> suspended)
+        implements Exploration {
+    FakeExploration(int threads) {
+        this(threads, new CompletableFuture<>(), new CompletableFuture<>());
     }
 
     @Override

@@ -45,7 +45,8 @@ final class JobDriverTest {
         for (int seed = 0; seed < MODELS; seed++) {
             ParsedModel parsed = ModelReader.parse(RandomModels.draft(seed).sources());
             ScriptedRunner shuffling = new ScriptedRunner(seed);
-            Job job = JobDriver.start(JobLabel.now("seed " + seed, "job"), parsed, CheckOptions.DEFAULT, shuffling, Runnable::run);
+            Job job = JobDriver.start(
+                    JobLabel.now("seed " + seed, "job"), parsed, CheckOptions.DEFAULT, shuffling, Runnable::run);
             shuffling.answerAll(_ -> true);
             Expectations.assertRight(job.result().resultNow(), parsed.model());
         }
@@ -184,7 +185,8 @@ final class JobDriverTest {
     }
 
     private Job start(String text, CheckOptions options) {
-        return JobDriver.start(JobLabel.now("model", "job"), ModelReader.parse(Models.sources(text)), options, runner, Runnable::run);
+        return JobDriver.start(
+                JobLabel.now("model", "job"), ModelReader.parse(Models.sources(text)), options, runner, Runnable::run);
     }
 
     private Result check(String text, CheckOptions options) {

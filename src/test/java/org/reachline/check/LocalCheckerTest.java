@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,10 +21,10 @@ import org.reachline.store.Fingerprints;
 import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.CheckOptions.Method;
 import org.reachline.testing.Draft;
 import org.reachline.testing.Models;
 import org.reachline.testing.RandomModels;
-import org.reachline.task.CheckOptions.Method;
 
 final class LocalCheckerTest {
     private static final int MODELS = Integer.getInteger("reachline.models", 60);
@@ -51,7 +52,10 @@ final class LocalCheckerTest {
     void randomModelsSideBySideGetTheRightAnswers(boolean reuse, Method method) {
         try (LocalChecker checker = new LocalChecker(data, 2, MEMORY_BYTES)) {
             List<Job> jobs = IntStream.range(0, MODELS)
-                    .mapToObj(seed -> checker.check("seed " + seed, () -> ModelReader.parse(RandomModels.draft(seed).sources()), options(reuse, method)))
+                    .mapToObj(seed -> checker.check(
+                            "seed " + seed,
+                            () -> ModelReader.parse(RandomModels.draft(seed).sources()),
+                            options(reuse, method)))
                     .toList();
             for (int seed = 0; seed < MODELS; seed++) {
                 Expectations.assertRight(jobs.get(seed).result().join(), RandomModels.model(seed));
@@ -76,7 +80,10 @@ final class LocalCheckerTest {
     @Test
     void collidingFingerprintsAndDamagedFilesChangeNoAnswer() {
         Path folder = data.resolve("store");
-        Store store = new FolderStore(folder, FolderStore.DEFAULT_LIMIT_BYTES, key -> Fingerprints.of(key).toString().substring(0, 2));
+        Store store = new FolderStore(
+                folder,
+                FolderStore.DEFAULT_LIMIT_BYTES,
+                key -> Fingerprints.of(key).toString().substring(0, 2));
         SplittableRandom random = new SplittableRandom(0);
         forEachEdit(draft -> {
             for (Method method : List.of(Method.AUTO, Method.COMPOSE)) {
@@ -90,7 +97,8 @@ final class LocalCheckerTest {
 
     @Test
     void aLaterProcessReusesAResultUnlessToldNotTo() {
-        assertThat(checkAlone(Models.PUSHER, CheckOptions.DEFAULT).configurationsReused()).isZero();
+        assertThat(checkAlone(Models.PUSHER, CheckOptions.DEFAULT).configurationsReused())
+                .isZero();
         JobWork again = checkAlone(Models.PUSHER, CheckOptions.DEFAULT);
         assertThat(again.configurationsReused()).isEqualTo(2);
         assertThat(again.exploredStates()).isZero();
@@ -112,9 +120,11 @@ final class LocalCheckerTest {
             Expectations.assertRight(good.result().join(), Models.parse(Models.PUSHER));
             assertThat(invalid.result().join().status()).isEqualTo(Status.INVALID);
             assertThat(unbounded.result().join())
-                    .isInstanceOfSatisfying(Result.Unanswered.class, result -> assertThat(result.error())
-                            .startsWith("configuration Line: ")
-                            .contains("source.made"));
+                    .isInstanceOfSatisfying(
+                            Result.Unanswered.class,
+                            result -> assertThat(result.error())
+                                    .startsWith("configuration Line: ")
+                                    .contains("source.made"));
         }
     }
 
@@ -143,7 +153,8 @@ final class LocalCheckerTest {
                 byte[] bytes = Files.readAllBytes(file);
                 if (bytes.length > 0) {
                     bytes[random.nextInt(bytes.length)]++;
-                    Files.write(file, random.nextBoolean() ? bytes : Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+                    Files.write(
+                            file, random.nextBoolean() ? bytes : Arrays.copyOf(bytes, random.nextInt(bytes.length)));
                 }
             }
         } catch (IOException e) {
@@ -153,7 +164,9 @@ final class LocalCheckerTest {
 
     private JobWork checkAlone(String text, CheckOptions options) {
         try (LocalChecker checker = new LocalChecker(data, 2, MEMORY_BYTES)) {
-            return Expectations.assertRight(start(checker, text, options).result().join(), Models.parse(text)).work();
+            return Expectations.assertRight(
+                            start(checker, text, options).result().join(), Models.parse(text))
+                    .work();
         }
     }
 

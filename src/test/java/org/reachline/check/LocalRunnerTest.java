@@ -1,28 +1,30 @@
 package org.reachline.check;
-import org.reachline.explore.InterruptedAttemptException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Work;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class LocalRunnerTest {
-    private static final CheckOptions NO_REUSE = new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000);
+    private static final CheckOptions NO_REUSE =
+            new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000);
     private static final Outcome OUTCOME = new Outcome(true, List.of(), List.of(), Work.NONE);
-    private static final NoVerdictException FULL = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
+    private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
 
-    private final List<BlockingQueue<FakeExploration>> attempts = List.of(new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
+    private final List<BlockingQueue<FakeExploration>> attempts =
+            List.of(new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
 
     @Test
     void aTaskThatRanOutOfMemoryBesideAnotherRunsAgainAlone() throws InterruptedException {
@@ -32,7 +34,7 @@ final class LocalRunnerTest {
             FakeExploration first = attempts.get(0).take();
             FakeExploration second = attempts.get(1).take();
 
-            first.outcome().completeExceptionally(FULL);
+            first.outcome().completeExceptionally(full);
             second.outcome().complete(OUTCOME);
             attempts.get(0).take().outcome().complete(OUTCOME);
 
@@ -45,8 +47,8 @@ final class LocalRunnerTest {
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
         try (LocalRunner runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
-            attempts.get(0).take().outcome().completeExceptionally(FULL);
-            assertThatThrownBy(run.answer()::join).hasCause(FULL);
+            attempts.get(0).take().outcome().completeExceptionally(full);
+            assertThatThrownBy(run.answer()::join).hasCause(full);
         }
     }
 
@@ -72,9 +74,9 @@ final class LocalRunnerTest {
         try (LocalRunner runner = runner(8)) {
             TaskRun run = startNeeded(runner, 0);
             FakeExploration small = attempts.get(0).take();
-assertThat(small.threads()).isEqualTo(1);
-small.suspended().join();
-small.outcome().completeExceptionally(new InterruptedAttemptException("suspended"));
+            assertThat(small.threads()).isEqualTo(1);
+            small.suspended().join();
+            small.outcome().completeExceptionally(new InterruptedAttemptException("suspended"));
 
             FakeExploration grown = attempts.get(0).take();
             grown.outcome().complete(new Outcome(true, List.of(), List.of(), new Work(70, 0, 0, 0, 30, 0)));

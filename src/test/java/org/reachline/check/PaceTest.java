@@ -1,10 +1,12 @@
 package org.reachline.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+
 final class PaceTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 

@@ -2,15 +2,16 @@ package org.reachline.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.reachline.compose.Budget;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
-import org.reachline.task.NoVerdictException.Reason;
 
 final class RaceTest {
     private static final Outcome OUTCOME = PlainExplorer.explore(Models.parse(Models.PUSHER));
@@ -22,7 +23,8 @@ final class RaceTest {
 
     @Test
     void aCompositionThatIsFarAheadAnswersWithNoExploration() {
-        assertThat(race.decide(budget -> pollThenAnswer(budget, Long.MAX_VALUE))).isEqualTo(COMPOSED);
+        assertThat(race.decide(budget -> pollThenAnswer(budget, Long.MAX_VALUE)))
+                .isEqualTo(COMPOSED);
         assertThat(run.exploring()).isFalse();
     }
 
@@ -36,8 +38,10 @@ final class RaceTest {
     void aCompositionThatBreaksLeavesTheAnswerToExploration() {
         exploration.outcome().complete(OUTCOME);
         assertThat(race.decide(_ -> {
-                    throw new StackOverflowError();
-                }).source()).isEqualTo(Source.EXPLORED);
+                            throw new StackOverflowError();
+                        })
+                        .source())
+                .isEqualTo(Source.EXPLORED);
     }
 
     @Test
@@ -49,7 +53,8 @@ final class RaceTest {
     @Test
     void anUnboundedTaskFailsAtOnce() {
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.UNBOUNDED, "grows"));
-        assertThatThrownBy(() -> race.decide(budget -> pollThenAnswer(budget, 0))).hasRootCauseMessage("grows");
+        assertThatThrownBy(() -> race.decide(budget -> pollThenAnswer(budget, 0)))
+                .hasRootCauseMessage("grows");
     }
 
     private static Answer pollThenAnswer(Budget budget, long statesKnown) {

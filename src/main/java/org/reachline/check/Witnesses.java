@@ -1,0 +1,31 @@
+package org.reachline.check;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.Replay;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.task.Goal;
+import org.reachline.task.Witness;
+
+/** Holds what an engine claims against the plain interpreter. */
+record Witnesses(Model model, Interpreter interpreter) {
+    /** Throws {@link IllegalStateException} unless the moves are edges that lead to a state that meets the goal. */
+    void verify(Witness witness) {
+        Goal goal = witness.goal();
+        Replay replay = interpreter.replay(State.declared(model, witness.entry()), witness.moves());
+        checkState(
+                replay.complete() && replay.end().configuration() == goal.configuration() && meets(replay.end(), goal),
+                "a path into configuration %s does not replay",
+                model.configurations().get(goal.configuration()).name());
+    }
+
+    private boolean meets(State state, Goal goal) {
+        return switch (goal.kind()) {
+            case DEADLOCK -> interpreter.isDeadlock(state);
+            case INVARIANT -> interpreter.violated(state).contains(goal.index());
+            case EXIT -> model.switches().get(goal.index()).guard().holds(state.marking());
+        };
+    }
+}

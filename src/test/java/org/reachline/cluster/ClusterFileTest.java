@@ -1,0 +1,37 @@
+package org.reachline.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.transport.Peer;
+
+class ClusterFileTest {
+    private static final ClusterFile CLUSTER = ClusterFile.create(List.of(new Peer("a", "localhost", 7000, "here")));
+
+    @Test
+    void onlyItsOwnerCanReadItAndItReadsBack(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("cluster.json");
+        CLUSTER.write(file);
+        assertThat(ClusterFile.read(file)).isEqualTo(CLUSTER);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    void aDamagedFileIsNamedWithoutQuotingTheSecret(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("cluster.json");
+        CLUSTER.write(file);
+        String secret = CLUSTER.credentials().secret();
+        Files.writeString(file, Files.readString(file).replace('"' + secret + '"', "x" + secret));
+        assertThatThrownBy(() -> ClusterFile.read(file))
+                .hasMessage(file + " is not a Reachline connection file")
+                .hasNoCause();
+    }
+}

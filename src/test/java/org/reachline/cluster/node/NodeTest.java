@@ -1,0 +1,159 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.JobService;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Share;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
+import org.reachline.transport.Peer;
+
+/** Three whole nodes in this process, with real sockets, folders and engines. */
+@Timeout(300)
+class NodeTest {
+    private static final int MODELS = Integer.getInteger("reachline.models", 12);
+
+    private static final List<Node> NODES = new ArrayList<>();
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        List<Peer> peers = List.of(peer("a"), peer("b"), peer("c"));
+        ClusterFile cluster = ClusterFile.create(peers);
+        for (Peer peer : peers) {
+            Path data = folder.resolve(peer.name());
+            Node.formCatalog(cluster, data);
+            NODES.add(Node.start(new NodeConfig(cluster, peer, peer.host(), data, 1, 256 << 20, Duration.ofDays(1))));
+        }
+        while (call(0, JobService::status).nodes().size() < peers.size()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        for (Node node : NODES) {
+            node.close();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 0", "false, 3"})
+    void randomModelsGetThePlainExplorersCounts(boolean reuse, int spread) {
+        CheckOptions options = new CheckOptions(reuse, CheckOptions.Method.AUTO, spread, 1_000_000, false, 5_000);
+        List<String> jobs = IntStream.range(0, MODELS)
+                .mapToObj(seed -> submit(RandomModels.draft(seed).sources(), options))
+                .toList();
+        for (int seed = 0; seed < MODELS; seed++) {
+            assertThat(complete(jobs.get(seed)).configurations().stream().map(ConfigurationResult::states))
+                    .as("seed %s", seed)
+                    .containsExactlyElementsOf(PlainExplorer.explore(RandomModels.model(seed)).shares().stream()
+                            .map(Share::states)
+                            .toList());
+        }
+    }
+
+    @Test
+    void aRepeatedSubmissionIsOneJobOnEveryMemberAndItsKeyFitsNoOtherModel() {
+        Submission submission =
+                new Submission("key", "bob", "pusher", Models.sources(Models.PUSHER), CheckOptions.DEFAULT);
+        String job = call(0, jobs -> jobs.submit(submission));
+        assertThat(NodeTest.<String>call(1, jobs -> jobs.submit(submission))).isEqualTo(job);
+        assertThat(NodeTest.<Submission>call(2, jobs -> jobs.submission(job))).isEqualTo(submission);
+        Result result = complete(job);
+        assertThat(NodeTest.<Result>call(1, jobs -> jobs.cancel(job))).isEqualTo(result);
+        assertThat(NodeTest.<List<JobSummary>>call(2, jobs -> jobs.jobs(1_000)))
+                .filteredOn(summary -> summary.owner().equals("bob"))
+                .singleElement()
+                .matches(summary -> summary.status() == Status.COMPLETE
+                        && !summary.verdicts().isEmpty());
+        assertThat(call(0, JobService::metrics)).contains("reachline_nodes 3.0", "reachline_jobs_submitted_total");
+        Submission other = new Submission("key", "bob", "pusher", Models.sources("other"), CheckOptions.DEFAULT);
+        assertThatThrownBy(() -> call(0, jobs -> jobs.submit(other))).hasCauseInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void aBadModelIsInvalidAndAnUnknownJobIsSaidToBe() {
+        assertThat(result(submit(Models.sources("module {"), CheckOptions.DEFAULT))
+                        .status())
+                .isEqualTo(Status.INVALID);
+        assertThatThrownBy(() -> result("nothing")).hasCauseInstanceOf(UnknownJobException.class);
+    }
+
+    @Test
+    void aTaskWithNoVerdictFailsItsJobWithTheCause() {
+        CheckOptions twoStates = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 2, false, 5_000);
+        assertThat(result(submit(Models.sources(Models.PUSHER), twoStates)))
+                .isInstanceOfSatisfying(
+                        Result.Unanswered.class,
+                        failed -> assertThat(failed.error()).contains("states"));
+    }
+
+    private static String submit(Sources sources, CheckOptions options) {
+        Submission submission = new Submission(UUID.randomUUID().toString(), "ann", "model", sources, options);
+        return call(0, jobs -> jobs.submit(submission));
+    }
+
+    private static Result result(String job) {
+        return call(1, jobs -> jobs.result(job, Duration.ofHours(1)));
+    }
+
+    private static Result.Complete complete(String job) {
+        Result result = result(job);
+        assertThat(result).isInstanceOf(Result.Complete.class);
+        return (Result.Complete) result;
+    }
+
+    /** Repeats a call for as long as the cluster is unavailable, as a client does. */
+    private static <T> T call(int node, Function<JobService, CompletableFuture<T>> call) {
+        while (true) {
+            try {
+                return call.apply(NODES.get(node).jobs()).join();
+            } catch (CompletionException failure) {
+                if (!(failure.getCause() instanceof UnavailableException)
+                        || Thread.currentThread().isInterrupted()) {
+                    throw failure;
+                }
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            }
+        }
+    }
+
+    private static Peer peer(String name) throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Peer(name, "127.0.0.1", free.getLocalPort(), "here");
+        }
+    }
+}

@@ -14,7 +14,7 @@ import org.reachline.task.Work;
  */
 public record Answer(Outcome outcome, Source source, List<ComponentUse> components) {
     /** Returns the number of states, or the largest long if there are more. */
-    long states() {
+    public long states() {
         return outcome.shares().stream()
                 .map(Share::states)
                 .reduce(BigInteger.ZERO, BigInteger::add)

@@ -24,7 +24,7 @@ public final class Failures {
                 : cause;
     }
 
-    static boolean isOutOfMemory(Throwable failure) {
+    public static boolean isOutOfMemory(Throwable failure) {
         return cause(failure) instanceof NoVerdictException noVerdict
                 && noVerdict.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
     }

@@ -10,9 +10,9 @@ import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
 /** Holds what an engine claims against the plain interpreter. */
-record Witnesses(Model model, Interpreter interpreter) {
+public record Witnesses(Model model, Interpreter interpreter) {
     /** Throws {@link IllegalStateException} unless the moves are edges that lead to a state that meets the goal. */
-    void verify(Witness witness) {
+    public void verify(Witness witness) {
         Goal goal = witness.goal();
         Replay replay = interpreter.replay(State.declared(model, witness.entry()), witness.moves());
         checkState(

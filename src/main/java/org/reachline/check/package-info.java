@@ -1,2 +1,2 @@
-/** The path from a model to its result: tasks, how each is answered, and how their answers are joined. */
+/** What a check gives back, and the seam between a job and whatever answers its tasks. */
 package org.reachline.check;

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.reachline.check.Job;
-import org.reachline.check.LocalChecker;
+import org.reachline.check.local.LocalChecker;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;

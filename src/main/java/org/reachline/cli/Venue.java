@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.LocalChecker;
+import org.reachline.check.local.LocalChecker;
 import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -13,11 +13,11 @@ import org.reachline.task.Witness;
 import org.reachline.testing.PlainExplorer;
 
 /** Holds results against the plain explorer. */
-final class Expectations {
+public final class Expectations {
     private Expectations() {}
 
     /** Asserts the counts and verdicts of every configuration, and that each verdict has its counterexample. */
-    static Result.Complete assertRight(Result result, Model model) {
+    public static Result.Complete assertRight(Result result, Model model) {
         assertThat(result).isInstanceOf(Result.Complete.class);
         Result.Complete complete = (Result.Complete) result;
         Outcome expected = PlainExplorer.explore(model);

@@ -6,9 +6,9 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 
 /** An exploration that ends when a test completes its outcome, or when it is cancelled. */
-record FakeExploration(int threads, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> suspended)
+public record FakeExploration(int threads, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> suspended)
         implements Exploration {
-    FakeExploration(int threads) {
+    public FakeExploration(int threads) {
         this(threads, new CompletableFuture<>(), new CompletableFuture<>());
     }
 

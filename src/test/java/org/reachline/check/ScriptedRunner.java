@@ -14,14 +14,14 @@ import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 
 /** Answers tasks with the plain explorer, one at a time in a seeded order, on the test's thread. */
-final class ScriptedRunner implements TaskRunner {
+public final class ScriptedRunner implements TaskRunner {
     private static final int STATE_LIMIT = 20_000;
 
     private final List<Run> waiting = new ArrayList<>();
     private final List<Run> answered = new ArrayList<>();
     private final Random random;
 
-    record Run(Task task, CompletableFuture<Answer> answer, AtomicBoolean confirmed) implements TaskRun {
+    public record Run(Task task, CompletableFuture<Answer> answer, AtomicBoolean confirmed) implements TaskRun {
         @Override
         public Progress progress() {
             return Progress.NONE;
@@ -38,7 +38,7 @@ final class ScriptedRunner implements TaskRunner {
         }
     }
 
-    ScriptedRunner(long seed) {
+    public ScriptedRunner(long seed) {
         random = new Random(seed);
     }
 
@@ -49,7 +49,7 @@ final class ScriptedRunner implements TaskRunner {
     }
 
     /** Answers runs that pass a filter until none is left. */
-    void answerAll(Predicate<Run> filter) {
+    public void answerAll(Predicate<Run> filter) {
         for (List<Run> ready = ready(filter); !ready.isEmpty(); ready = ready(filter)) {
             Run run = ready.get(random.nextInt(ready.size()));
             answered.add(run);
@@ -63,14 +63,14 @@ final class ScriptedRunner implements TaskRunner {
         }
     }
 
-    List<Run> ready(Predicate<Run> filter) {
+    public List<Run> ready(Predicate<Run> filter) {
         return waiting.stream()
                 .filter(run -> !run.answer().isDone())
                 .filter(filter)
                 .toList();
     }
 
-    List<Run> answered() {
+    public List<Run> answered() {
         return answered;
     }
 }

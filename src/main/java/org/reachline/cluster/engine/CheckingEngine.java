@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -8,12 +7,10 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.reachline.check.CanonicalTasks;
-import org.reachline.check.JobWork;
-import org.reachline.check.LocalJob;
-import org.reachline.check.Planner;
-import org.reachline.check.Result;
-import org.reachline.check.SharedRuns;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.job.LocalJob;
+import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
@@ -25,7 +22,6 @@ import org.reachline.language.ModelReader;
 import org.reachline.store.FolderStore;
 import org.reachline.store.ReplicatedStore;
 import org.reachline.task.MemoryPool;
-import org.reachline.task.Work;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
@@ -58,14 +54,16 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, TaskRequests requests) {
-        Stopwatch here = Stopwatch.createStarted();
+
         LocalJob job = new LocalJob(
-                spec.model(), spec.id(), () -> ModelReader.parse(spec.unpack().sources()), spec.options());
+                spec.model(),
+                spec.id(),
+                age,
+                () -> ModelReader.parse(spec.unpack().sources()),
+                spec.options());
         TaskRunner runner = new SharedRuns(new ClusterRunner(spec.id(), requests, planner, lookups));
         drivers.execute(() -> job.begin(runner, drivers));
-        return new Driver(
-                job.result().thenApplyAsync(result -> JobEnding.of(took(result, age.plus(here.elapsed()))), drivers),
-                job::cancel);
+        return new Driver(job.result().thenApplyAsync(JobEnding::of, drivers), job::cancel);
     }
 
     @Override
@@ -110,36 +108,6 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         explorer.close();
         planner.close();
         store.close();
-    }
-
-    private static Result took(Result result, Duration time) {
-        return switch (result) {
-            case Result.Complete all ->
-                new Result.Complete(
-                        all.model(),
-                        all.job(),
-                        all.states(),
-                        all.edges(),
-                        all.deadlock(),
-                        all.configurations(),
-                        all.warnings(),
-                        took(all.work(), time));
-            case Result.Stopped first ->
-                new Result.Stopped(first.model(), first.job(), first.counterexample(), took(first.work(), time));
-            default -> result;
-        };
-    }
-
-    private static JobWork took(JobWork work, Duration time) {
-        return JobWork.of(
-                new Work(
-                        work.exploredStates(),
-                        work.componentsBuilt(),
-                        work.componentsReused(),
-                        work.configurationsReused(),
-                        work.resumedStates(),
-                        work.bytesSent()),
-                time);
     }
 
     private static ExecutorService threads(String name, int count) {

@@ -1,0 +1,159 @@
+package org.reachline.check.job;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.reachline.check.Failures;
+import org.reachline.check.Job;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.language.ParsedModel;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+import org.reachline.task.Witness;
+import org.reachline.task.Work;
+
+/**
+ * Takes one model to its result. It keeps the tasks on its {@link Agenda} under way, side by side, and cancels those
+ * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
+ */
+final class JobDriver implements Job {
+    private final JobLabel label;
+    private final ParsedModel parsed;
+    private final CheckOptions options;
+    private final TaskRunner runner;
+    private final Executor steps;
+    private final Agenda agenda;
+
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    /** By their entries. Only steps change these two. */
+    private final Map<Set<Integer>, TaskRun> underWay = new ConcurrentHashMap<>();
+
+    private volatile Work work = Work.NONE;
+
+    private JobDriver(JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+        this.label = label;
+        this.parsed = parsed;
+        this.options = options;
+        this.runner = runner;
+        steps = MoreExecutors.newSequentialExecutor(executor);
+        agenda = new Agenda(parsed.model());
+    }
+
+    static JobDriver start(
+            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+        JobDriver driver = new JobDriver(label, parsed, options, runner, executor);
+        driver.step(() -> {});
+        return driver;
+    }
+
+    @Override
+    public CompletableFuture<Result> result() {
+        return result;
+    }
+
+    @Override
+    public Progress progress() {
+        long states = work.exploredStates();
+        long frontier = 0;
+        for (TaskRun run : underWay.values()) {
+            Progress progress = run.progress();
+            states += progress.states();
+            frontier += progress.frontier();
+        }
+        return new Progress(states, frontier);
+    }
+
+    @Override
+    public void cancel() {
+        step(() -> finish(label.cancelled()));
+    }
+
+    private void step(Runnable event) {
+        steps.execute(() -> {
+            try {
+                if (!result.isDone()) {
+                    event.run();
+                }
+                if (!result.isDone()) {
+                    List<Agenda.Item> items = agenda.plan();
+                    conclude().ifPresentOrElse(this::finish, () -> pursue(items));
+                }
+            } catch (RuntimeException | Error failure) {
+                finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
+            }
+        });
+    }
+
+    private Optional<Result> conclude() {
+        Optional<Witness> finding = options.failFast() ? agenda.finding() : Optional.empty();
+        return finding.<Result>map(found -> new Result.Stopped(
+                        label.model(), label.job(), agenda.counterexamples().of(found), label.timed(work)))
+                .or(() -> agenda.error().map(error -> label.unanswered(Status.FAILED, error)))
+                .or(() -> agenda.cover()
+                        .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples()).result(label, work)));
+    }
+
+    private void pursue(List<Agenda.Item> items) {
+        checkState(items.stream().anyMatch(Agenda.Item::needed), "the job can neither end nor go on");
+        Set<Set<Integer>> unwanted = new HashSet<>(underWay.keySet());
+        items.forEach(item -> unwanted.remove(item.entries()));
+        unwanted.forEach(this::drop);
+        for (Agenda.Item item : items) {
+            TaskRun run = underWay.get(item.entries());
+            if (run == null) {
+                run = launch(agenda.cut(item.entries()));
+            }
+            if (item.needed()) {
+                run.confirm();
+            }
+        }
+    }
+
+    private TaskRun launch(Part part) {
+        TaskRun run = runner.start(part.canonical().bytes(), options);
+        underWay.put(part.entries(), run);
+        var _ = run.answer()
+                .whenComplete((answer, failure) -> step(() -> {
+                    if (!underWay.remove(part.entries(), run)) {
+                        return;
+                    }
+                    if (failure == null) {
+                        work = work.plus(answer.outcome().work());
+                        agenda.answered(part.lift(answer));
+                    } else {
+                        agenda.failed(part, describe(part, failure));
+                    }
+                }));
+        return run;
+    }
+
+    private String describe(Part part, Throwable failure) {
+        List<String> names = part.configurations().stream()
+                .map(index -> parsed.model().configurations().get(index).name())
+                .toList();
+        return (names.size() == 1 ? "configuration " : "configurations ") + String.join(", ", names) + ": "
+                + part.canonical().restoreNames(Failures.describe(failure));
+    }
+
+    private void finish(Result last) {
+        List.copyOf(underWay.keySet()).forEach(this::drop);
+        result.complete(last);
+    }
+
+    private void drop(Set<Integer> entries) {
+        requireNonNull(underWay.remove(entries)).cancel();
+    }
+}

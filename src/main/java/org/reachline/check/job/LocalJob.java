@@ -1,0 +1,70 @@
+package org.reachline.check.job;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Failures;
+import org.reachline.check.Job;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.TaskRunner;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+
+/** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
+public final class LocalJob implements Job {
+    private final JobLabel label;
+    private final Supplier<ParsedModel> model;
+    private final CheckOptions options;
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    /** Null before and after its work, so that a finished job does not hold on to its model. */
+    private volatile @Nullable JobDriver driver;
+
+    private volatile Progress lastProgress = Progress.NONE;
+
+    /** Makes a job that was submitted {@code age} ago. */
+    public LocalJob(String name, String id, Duration age, Supplier<ParsedModel> model, CheckOptions options) {
+        label = JobLabel.of(name, id, age);
+        this.model = model;
+        this.options = options;
+    }
+
+    /** Reads the model on the calling thread, and starts on its tasks. */
+    public void begin(TaskRunner runner, Executor executor) {
+        try {
+            JobDriver started = JobDriver.start(label, model.get(), options, runner, executor);
+            driver = started;
+            var _ = result.thenRun(started::cancel);
+            var _ = started.result().thenAccept(last -> {
+                lastProgress = started.progress();
+                driver = null;
+                result.complete(last);
+            });
+        } catch (ModelException invalid) {
+            result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
+        } catch (RuntimeException | Error failure) {
+            result.complete(label.unanswered(Status.FAILED, Failures.describe(failure)));
+        }
+    }
+
+    @Override
+    public CompletableFuture<Result> result() {
+        return result;
+    }
+
+    @Override
+    public Progress progress() {
+        JobDriver started = driver;
+        return started == null ? lastProgress : started.progress();
+    }
+
+    @Override
+    public void cancel() {
+        result.complete(label.cancelled());
+    }
+}

@@ -1,0 +1,83 @@
+package org.reachline.check.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Result;
+import org.reachline.check.Reuse;
+import org.reachline.language.ParsedModel;
+import org.reachline.task.Share;
+import org.reachline.task.Work;
+import org.reachline.warning.Warnings;
+
+/** Joins the complete answers for all entered groups into the verdict on the model. */
+final class Verdicts {
+    private static final Share NEVER_ENTERED = new Share(BigInteger.ZERO, BigInteger.ZERO, List.of(), false);
+
+    private final ParsedModel parsed;
+    private final List<Share> shares = new ArrayList<>();
+    private final List<ConfigurationResult> configurations = new ArrayList<>();
+
+    Verdicts(ParsedModel parsed, List<PartAnswer> answers, Counterexamples counterexamples) {
+        this.parsed = parsed;
+        Map<Integer, PartAnswer> byConfiguration = new HashMap<>();
+        answers.forEach(answer -> answer.shares().keySet().forEach(index -> byConfiguration.put(index, answer)));
+        for (int index = 0; index < parsed.model().configurations().size(); index++) {
+            PartAnswer answer = byConfiguration.get(index);
+            Share share = answer == null
+                    ? NEVER_ENTERED
+                    : requireNonNull(answer.shares().get(index));
+            if (answer == null || share.states().signum() == 0) {
+                add(NEVER_ENTERED, List.of(), Reuse.NEVER_ENTERED);
+            } else {
+                add(share, found(answer, index, counterexamples), answer.reuse(index));
+            }
+        }
+    }
+
+    Result.Complete result(JobLabel label, Work work) {
+        boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
+        return new Result.Complete(
+                label.model(),
+                label.job(),
+                shares.stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add),
+                edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
+                configurations.stream().anyMatch(ConfigurationResult::deadlock),
+                configurations,
+                Warnings.of(parsed, shares),
+                label.timed(work));
+    }
+
+    /** Returns the deadlock first, and then the violations by name. */
+    private static List<Counterexample> found(PartAnswer answer, int configuration, Counterexamples counterexamples) {
+        return answer.findings()
+                .filter(finding -> finding.goal().configuration() == configuration)
+                .map(counterexamples::of)
+                .sorted(Comparator.comparing(
+                        Counterexample::invariant, Comparator.nullsFirst(Comparator.naturalOrder())))
+                .toList();
+    }
+
+    private void add(Share share, List<Counterexample> found, Reuse reuse) {
+        configurations.add(new ConfigurationResult(
+                parsed.model().configurations().get(shares.size()).name(),
+                share.states(),
+                share.edges(),
+                found.stream().anyMatch(counterexample -> counterexample.kind() == Counterexample.Kind.DEADLOCK),
+                found.stream()
+                        .map(Counterexample::invariant)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                found,
+                reuse));
+        shares.add(share);
+    }
+}

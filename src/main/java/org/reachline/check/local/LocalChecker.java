@@ -1,0 +1,116 @@
+package org.reachline.check.local;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.reachline.check.CanonicalTasks;
+import org.reachline.check.Job;
+import org.reachline.check.TaskRunner;
+import org.reachline.check.job.LocalJob;
+import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.SharedRuns;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.Sources;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.store.FolderStore;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+
+/** Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe. */
+public final class LocalChecker implements AutoCloseable {
+    /** Models are read only as they are needed to keep the threads busy, since each takes room. */
+    private static final int OPEN_JOBS_PER_THREAD = 4;
+
+    private final Planner planner;
+    private final LocalExplorer explorer;
+    private final LocalRunner runner;
+    private final TaskRunner sharedRuns;
+    private final ExecutorService drivers;
+    private final int maxOpenJobs;
+    private final Queue<LocalJob> waiting = new ArrayDeque<>();
+    private final Set<LocalJob> open = new HashSet<>();
+    private int submitted;
+
+    /** Keeps reusable results and spaces, and checkpoints, under {@code data}. */
+    public LocalChecker(Path data, int threads, long memoryBytes) {
+        this(data, new FolderStore(data.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES), threads, memoryBytes);
+    }
+
+    public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
+        MemoryPool memory = new MemoryPool(memoryBytes);
+        planner = new Planner(store, memory, threads);
+        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new CanonicalTasks(store));
+        runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
+        sharedRuns = new SharedRuns(runner);
+        maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
+        drivers = new ThreadPoolExecutor(
+                threads,
+                threads,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(), // holds at most one entry for each open job
+                Thread.ofPlatform().daemon().name("job-", 0).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /** Queues the model in a file. */
+    public Job check(Path file, CheckOptions options) {
+        return check(file.toString(), () -> ModelReader.parse(Sources.collect(file)), options);
+    }
+
+    /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */
+    public synchronized Job check(String name, Supplier<ParsedModel> model, CheckOptions options) {
+        LocalJob job = new LocalJob(name, "local-" + ++submitted, Duration.ZERO, model, options);
+        waiting.add(job);
+        var _ = job.result().thenRun(() -> ended(job));
+        openMore();
+        return job;
+    }
+
+    /** Cancels the jobs that have not ended, and waits until the results of the others are stored. */
+    @Override
+    public void close() {
+        List<LocalJob> unfinished = new ArrayList<>();
+        synchronized (this) {
+            unfinished.addAll(waiting);
+            unfinished.addAll(open);
+        }
+        unfinished.forEach(Job::cancel);
+        drivers.close();
+        runner.close();
+        explorer.close();
+        planner.close();
+    }
+
+    private synchronized boolean hasSeveralJobs() {
+        return open.size() > 1;
+    }
+
+    private synchronized void ended(LocalJob job) {
+        open.remove(job);
+        openMore();
+    }
+
+    private synchronized void openMore() {
+        while (open.size() < maxOpenJobs && !waiting.isEmpty()) {
+            LocalJob job = waiting.remove();
+            if (!job.result().isDone()) {
+                open.add(job);
+                drivers.execute(() -> job.begin(sharedRuns, drivers));
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package org.reachline.check.plan;
+
+import com.google.common.base.Stopwatch;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.check.Witnesses;
+import org.reachline.compose.Budget;
+import org.reachline.compose.Composer;
+import org.reachline.compose.Composition;
+import org.reachline.explore.Exploration;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.CheckOptions.Method;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+
+/**
+ * Answers tasks in this process: from the store, else by whichever of composition and exploration is first. The same
+ * planner serves a local check and a node of a cluster. Thread-safe.
+ *
+ * <p>Each run has a thread of its own, so the caller limits how many are under way.
+ */
+public final class Planner implements AutoCloseable {
+    /** Composition recurses once or more for each component. */
+    private static final long STACK_BYTES = 256L << 20;
+
+    /** Quicker tasks are not worth a forecast. */
+    private static final long MIN_FORECAST_MILLIS = 50;
+
+    private final StoredResults results;
+    private final Composer composer;
+    private final Savings savings;
+    private final ExecutorService planners = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
+
+    /** Makes the planner of a process that works on this many threads. */
+    public Planner(Store store, MemoryPool memory, int threads) {
+        results = new StoredResults(store);
+        composer = new Composer(store, memory);
+        savings = new Savings(threads);
+    }
+
+    /** Whether these options let a task take the result of an identical one. A forced method is always run. */
+    public static boolean mayShareResults(CheckOptions options) {
+        return options.reuse() && options.method() == Method.AUTO && options.spread() == 0;
+    }
+
+    /** Returns the stored answer, if there is one and the options allow it. May block. */
+    public Optional<Answer> stored(byte[] task, CheckOptions options) {
+        return mayShareResults(options) ? results.outcome(task).map(Answer::reusing) : Optional.empty();
+    }
+
+    /** Returns what happened to the latest similar task that took a while. May block. */
+    public Optional<Forecast> forecast(byte[] task) {
+        return results.forecast(CanonicalTask.decode(task));
+    }
+
+    /**
+     * Starts on a task. The run fails with whatever its exploration fails with, unless composition answers. Its answer
+     * completes only once its composition has ended, also when it is cancelled.
+     *
+     * @param threads how many threads of this process the exploration has, or would get if it started now
+     * @param explorer starts the exploration; it is called at most once
+     */
+    public TaskRun start(byte[] task, CheckOptions options, IntSupplier threads, Supplier<Exploration> explorer) {
+        PlannedRun run = new PlannedRun(explorer);
+        planners.execute(() -> {
+            try {
+                run.answer().complete(stored(task, options).orElseGet(() -> answer(task, options, threads, run)));
+            } catch (RuntimeException | Error failure) {
+                run.stopExploring();
+                run.answer().completeExceptionally(Failures.cause(failure));
+            }
+        });
+        return run;
+    }
+
+    /** Waits until the results so far are stored. */
+    @Override
+    public void close() {
+        results.close();
+    }
+
+    private Answer answer(byte[] task, CheckOptions options, IntSupplier threads, PlannedRun run) {
+        if (!options.reuse()) {
+            return run.awaitExploration();
+        }
+        Answer answer = switch (options.method()) {
+            case COMPOSE -> compose(CanonicalTask.decode(task), _ -> run.throwIfCancelled());
+            case EXPLORE -> run.awaitExploration();
+            case AUTO ->
+                options.spread() > 0 ? run.awaitExploration() : race(CanonicalTask.decode(task), options, threads, run);
+        };
+        if (answer.outcome().complete()) {
+            results.putOutcome(task, answer.outcome());
+        }
+        return answer;
+    }
+
+    private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Pace pace = new Pace(savings, results.forecast(task));
+        Answer answer = new Race(run, threads, pace, options.maxStates()).decide(budget -> compose(task, budget));
+        run.stopExploring();
+        if (answer.outcome().complete()) {
+            Forecast forecast = pace.settle(answer.states(), answer.source() == Source.COMPOSED, stopwatch.elapsed());
+            if (forecast.millis() >= MIN_FORECAST_MILLIS) {
+                results.putForecast(task, forecast);
+            }
+        }
+        return answer;
+    }
+
+    private Answer compose(Task task, Budget budget) {
+        Composition composition = composer.compose(task, budget);
+        composition.outcome().witnesses().forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
+        return new Answer(composition.outcome(), Source.COMPOSED, composition.components());
+    }
+}

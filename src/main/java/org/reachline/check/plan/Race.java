@@ -1,0 +1,93 @@
+package org.reachline.check.plan;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.reachline.check.Answer;
+import org.reachline.compose.Budget;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.NoVerdictException.Reason;
+import org.reachline.task.Outcome;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one composition against an exploration of the same task, and takes whichever answers first. The composition
+ * runs on the calling thread; its polls start the exploration, pause it at its {@link Pace}, or end it.
+ */
+final class Race implements Budget {
+    private static final long PAUSE_MILLIS = 20;
+
+    /** Once exploration is out of room, composition is the only hope, and gets this many times the time so far. */
+    private static final int LAST_CHANCE_FACTOR = 4;
+
+    private final PlannedRun run;
+    private final IntSupplier threads;
+    private final Pace pace;
+    private final long startNanos = System.nanoTime();
+    private final long maxStates;
+    private long polledNanos = startNanos;
+    private long lastChanceNanos;
+
+    Race(PlannedRun run, IntSupplier threads, Pace pace, long maxStates) {
+        this.run = run;
+        this.threads = threads;
+        this.pace = pace;
+        this.maxStates = maxStates;
+    }
+
+    Answer decide(Function<Budget, Answer> compose) {
+        try {
+            return compose.apply(this);
+        } catch (NoVerdictException lost) {
+            return run.awaitExploration();
+        } catch (RuntimeException | VirtualMachineError fault) {
+            LoggerFactory.getLogger(Race.class).warn("Composition failed, so the task is explored", fault);
+            return run.awaitExploration();
+        }
+    }
+
+    @Override
+    public void poll(long statesKnown) {
+        run.throwIfCancelled();
+        pace.composed(advanceClock(), Math.min(statesKnown, maxStates));
+        if (!run.exploring() && pace.mayComposeAlone(threads.getAsInt())) {
+            return;
+        }
+        CompletableFuture<Outcome> exploration = run.explore().outcome();
+        while (!exploration.isDone() && !pace.mayCompose()) {
+            exploration
+                    .handle((_, _) -> true)
+                    .completeOnTimeout(false, PAUSE_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+            advanceClock();
+            run.throwIfCancelled();
+        }
+        if (exploration.isDone() && !(ranOutOfRoom(exploration) && hasLastChance())) {
+            throw new NoVerdictException(Reason.OVER_BUDGET, "exploration ended first");
+        }
+    }
+
+    private long advanceClock() {
+        long elapsed = System.nanoTime() - polledNanos;
+        polledNanos += elapsed;
+        if (run.exploring() && lastChanceNanos == 0) {
+            pace.explored(elapsed, threads.getAsInt());
+        }
+        return elapsed;
+    }
+
+    private boolean hasLastChance() {
+        if (lastChanceNanos == 0) {
+            lastChanceNanos = LAST_CHANCE_FACTOR * (polledNanos - startNanos);
+        }
+        return polledNanos - startNanos < lastChanceNanos || pace.mayCompose();
+    }
+
+    private static boolean ranOutOfRoom(CompletableFuture<Outcome> exploration) {
+        return exploration.state() == Future.State.FAILED
+                && exploration.exceptionNow() instanceof NoVerdictException failure
+                && (failure.reason() == Reason.OUT_OF_MEMORY || failure.reason() == Reason.DISK_FULL);
+    }
+}

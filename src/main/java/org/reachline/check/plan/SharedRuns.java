@@ -1,0 +1,110 @@
+package org.reachline.check.plan;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+
+/**
+ * Joins identical tasks that are under way at the same time, where the options allow it. A shared run ends when nobody
+ * wants it any more, and its work is credited to one of those who do. Thread-safe.
+ */
+public final class SharedRuns implements TaskRunner {
+    private final TaskRunner runner;
+    private final Map<Key, Shared> underWay = new HashMap<>();
+
+    private record Key(ByteBuffer task, CheckOptions options) {}
+
+    private record Shared(TaskRun run, List<Claim> claims) {}
+
+    public SharedRuns(TaskRunner runner) {
+        this.runner = runner;
+    }
+
+    @Override
+    public TaskRun start(byte[] task, CheckOptions options) {
+        if (!Planner.mayShareResults(options)) {
+            return runner.start(task, options);
+        }
+        Key key = new Key(ByteBuffer.wrap(task), options);
+        Claim claim;
+        boolean first;
+        synchronized (this) {
+            first = !underWay.containsKey(key);
+            Shared shared =
+                    underWay.computeIfAbsent(key, _ -> new Shared(runner.start(task, options), new ArrayList<>()));
+            claim = new Claim(key, shared);
+            shared.claims().add(claim);
+        }
+        if (first) {
+            var _ = claim.shared
+                    .run()
+                    .answer()
+                    .whenComplete((answer, failure) -> deliver(key, claim.shared, answer, failure));
+        }
+        return claim;
+    }
+
+    private void deliver(Key key, Shared shared, Answer answer, @Nullable Throwable failure) {
+        List<Claim> claims;
+        synchronized (this) {
+            underWay.remove(key, shared);
+            claims = List.copyOf(shared.claims());
+        }
+        for (int index = 0; index < claims.size(); index++) {
+            if (failure != null) {
+                claims.get(index).answer.completeExceptionally(failure);
+            } else {
+                claims.get(index).answer.complete(index == 0 ? answer : Answer.reusing(answer.outcome()));
+            }
+        }
+    }
+
+    /** One job's interest in a shared run. */
+    private final class Claim implements TaskRun {
+        private final Key key;
+        private final Shared shared;
+        private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+        Claim(Key key, Shared shared) {
+            this.key = key;
+            this.shared = shared;
+        }
+
+        @Override
+        public CompletableFuture<Answer> answer() {
+            return answer;
+        }
+
+        @Override
+        public Progress progress() {
+            return shared.run().progress();
+        }
+
+        @Override
+        public void confirm() {
+            shared.run().confirm();
+        }
+
+        @Override
+        public void cancel() {
+            boolean last;
+            synchronized (SharedRuns.this) {
+                last = shared.claims().remove(this) && shared.claims().isEmpty() && underWay.remove(key, shared);
+            }
+            answer.completeExceptionally(Failures.cancelled());
+            if (last) {
+                shared.run().cancel();
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package org.reachline.check.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import org.reachline.store.Cbor;
+import org.reachline.store.Store;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+
+/** The outcomes and forecasts in a store. Thread-safe; reads may block, and writes go on in the background. */
+final class StoredResults implements AutoCloseable {
+    private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] FORECAST = "forecast 1 ".getBytes(StandardCharsets.US_ASCII);
+
+    private final WriteBehind store;
+
+    StoredResults(Store store) {
+        this.store = new WriteBehind(store);
+    }
+
+    Optional<Outcome> outcome(byte[] task) {
+        return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
+    }
+
+    Optional<Forecast> forecast(Task task) {
+        return store.get(forecastKey(task)).map(bytes -> Cbor.read(bytes, Forecast.class));
+    }
+
+    void putOutcome(byte[] task, Outcome outcome) {
+        checkArgument(outcome.complete(), "only a complete outcome may be stored");
+        store.put(Bytes.concat(OUTCOME, task), Cbor.write(outcome));
+    }
+
+    void putForecast(Task task, Forecast forecast) {
+        store.put(forecastKey(task), Cbor.write(forecast));
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private static byte[] forecastKey(Task task) {
+        return Bytes.concat(FORECAST, Longs.toByteArray(TaskShape.of(task)));
+    }
+}

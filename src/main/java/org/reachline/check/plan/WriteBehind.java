@@ -1,0 +1,56 @@
+package org.reachline.check.plan;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.reachline.store.Store;
+
+/**
+ * Writes to a store in the background, many values at once, so that their syncs overlap and no answer waits for a disk.
+ * Until a value is stored, this process alone reads it from here. Thread-safe.
+ */
+final class WriteBehind implements AutoCloseable {
+    private static final int THREADS = 8;
+    private static final int MAX_QUEUED = 256;
+
+    private final Store store;
+    private final Map<ByteBuffer, byte[]> pending = new ConcurrentHashMap<>();
+    private final ThreadPoolExecutor writers = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            10,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED),
+            Thread.ofPlatform().daemon().name("publish-", 0).factory(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+
+    WriteBehind(Store store) {
+        this.store = store;
+        writers.allowCoreThreadTimeOut(true);
+    }
+
+    Optional<byte[]> get(byte[] key) {
+        return Optional.ofNullable(pending.get(ByteBuffer.wrap(key))).or(() -> store.get(key));
+    }
+
+    void put(byte[] key, byte[] value) {
+        pending.put(ByteBuffer.wrap(key), value);
+        writers.execute(() -> {
+            try {
+                store.put(key, value);
+            } finally {
+                pending.remove(ByteBuffer.wrap(key), value);
+            }
+        });
+    }
+
+    /** Waits until the values so far are stored. */
+    @Override
+    public void close() {
+        writers.close();
+    }
+}

@@ -1,0 +1,67 @@
+package org.reachline.check.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Answer;
+import org.reachline.check.FakeExploration;
+import org.reachline.check.Source;
+import org.reachline.compose.Budget;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.NoVerdictException.Reason;
+import org.reachline.task.Outcome;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+final class RaceTest {
+    private static final Outcome OUTCOME = PlainExplorer.explore(Models.parse(Models.PUSHER));
+    private static final Answer COMPOSED = new Answer(OUTCOME, Source.COMPOSED, List.of());
+
+    private final FakeExploration exploration = new FakeExploration(1);
+    private final PlannedRun run = new PlannedRun(() -> exploration);
+    private final Race race = new Race(run, () -> 1, new Pace(new Savings(0), Optional.empty()), Long.MAX_VALUE);
+
+    @Test
+    void aCompositionThatIsFarAheadAnswersWithNoExploration() {
+        assertThat(race.decide(budget -> pollThenAnswer(budget, Long.MAX_VALUE)))
+                .isEqualTo(COMPOSED);
+        assertThat(run.exploring()).isFalse();
+    }
+
+    @Test
+    void anExplorationThatAnswersEndsTheComposition() {
+        exploration.outcome().complete(OUTCOME);
+        assertThat(race.decide(budget -> pollThenAnswer(budget, 0)).source()).isEqualTo(Source.EXPLORED);
+    }
+
+    @Test
+    void aCompositionThatBreaksLeavesTheAnswerToExploration() {
+        exploration.outcome().complete(OUTCOME);
+        assertThat(race.decide(_ -> {
+                            throw new StackOverflowError();
+                        })
+                        .source())
+                .isEqualTo(Source.EXPLORED);
+    }
+
+    @Test
+    void compositionMayStillAnswerWhatExplorationHasNoMemoryFor() {
+        exploration.outcome().completeExceptionally(new NoVerdictException(Reason.OUT_OF_MEMORY, "full"));
+        assertThat(race.decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
+    }
+
+    @Test
+    void anUnboundedTaskFailsAtOnce() {
+        exploration.outcome().completeExceptionally(new NoVerdictException(Reason.UNBOUNDED, "grows"));
+        assertThatThrownBy(() -> race.decide(budget -> pollThenAnswer(budget, 0)))
+                .hasRootCauseMessage("grows");
+    }
+
+    private static Answer pollThenAnswer(Budget budget, long statesKnown) {
+        budget.poll(statesKnown);
+        return COMPOSED;
+    }
+}

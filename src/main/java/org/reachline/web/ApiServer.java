@@ -29,13 +29,17 @@ public final class ApiServer implements AutoCloseable {
     private final Javalin server;
 
     public ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen) throws IOException {
+        this(jobs, credentials, listen, !listen.getAddress().isLoopbackAddress());
+    }
+
+    ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen, boolean secure) throws IOException {
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
             config.startup.startupWatcherEnabled = false;
             config.concurrency.useVirtualThreads = true;
             config.http.compressionStrategy = CompressionStrategy.NONE;
-            config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen));
+            config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
             config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
             config.routes.before(new Gate(credentials));
             new ApiRoutes(jobs).addTo(config.routes);
@@ -62,10 +66,10 @@ public final class ApiServer implements AutoCloseable {
 
     /** Beyond loopback the port speaks TLS. It still takes plain requests, so that the gate can admit local ones. */
     private static ServerConnector connector(
-            Server jetty, HttpConfiguration http, Credentials credentials, InetSocketAddress listen) {
+            Server jetty, HttpConfiguration http, Credentials credentials, InetSocketAddress listen, boolean secure) {
         http.setSendServerVersion(false);
         ServerConnector connector = new ServerConnector(jetty, 0, 1, new HttpConnectionFactory(http));
-        if (!listen.getAddress().isLoopbackAddress()) {
+        if (secure) {
             SslContextFactory.Server tls = new SslContextFactory.Server();
             tls.setSslContext(credentials.serverContext());
             // All nodes share one certificate, which clients pin instead of matching a host name.

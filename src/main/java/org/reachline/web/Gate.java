@@ -48,7 +48,11 @@ final class Gate implements Handler {
         if (authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             return authorization.substring(BEARER.length());
         }
-        BasicAuthCredentials login = context.basicAuthCredentials();
-        return login != null && context.method().equals(HandlerType.GET) ? login.getPassword() : "";
+        try {
+            BasicAuthCredentials login = context.basicAuthCredentials();
+            return login != null && context.method().equals(HandlerType.GET) ? login.getPassword() : "";
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            return ""; // it is not the Base64 of "user:password"
+        }
     }
 }

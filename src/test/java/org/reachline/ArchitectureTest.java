@@ -1,0 +1,57 @@
+package org.reachline;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    /** Each package may use only those before it. */
+    private static final List<String> LAYERS = List.of(
+            "model", "task", "graph", "transport", "store", "catalog", "interpreter", "language", "warning", "canonical",
+            "space", "compose", "encoding", "explore", "check", "cluster", "report", "export", "web", "generate", "bench", "cli");
+
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("org.reachline");
+
+    @Test
+    void everyPackageHasItsPlaceInTheLayers() {
+        assertThat(PRODUCT.stream().map(type -> type.getPackageName().split("\\.", -1)[2])).isSubsetOf(LAYERS);
+    }
+
+    @Test
+    void noLayerUsesALaterOne() {
+        for (int layer = 1; layer < LAYERS.size(); layer++) {
+            noClasses()
+                    .that(resideInAnyPackage(patterns(LAYERS.subList(0, layer))))
+                    .should()
+                    .dependOnClassesThat(resideInAnyPackage(patterns(List.of(LAYERS.get(layer)))))
+                    .check(PRODUCT);
+        }
+    }
+
+    @Test
+    void packagesFormNoCycleAtAnyDepth() {
+        slices().matching("org.reachline.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void everyPackageSaysItsJob() {
+        assertThat(PRODUCT.stream().map(JavaClass::getPackageName).distinct())
+                .allMatch(name -> Files.exists(Path.of("src/main/java", name.replace('.', '/'), "package-info.java")));
+    }
+
+    private static String[] patterns(List<String> layers) {
+        return layers.stream().map(layer -> "org.reachline." + layer + "..").toArray(String[]::new);
+    }
+}

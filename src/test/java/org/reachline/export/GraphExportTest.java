@@ -1,0 +1,68 @@
+package org.reachline.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.Model;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
+
+class GraphExportTest {
+    private static final Model PUSHER = Models.parse(Models.PUSHER);
+
+    @Test
+    void randomModelsHaveThePlainCountsOnAnyNumberOfThreads() throws IOException {
+        for (int seed = 0; seed < 100; seed++) {
+            Model model = RandomModels.model(seed);
+            List<Share> shares = PlainExplorer.explore(Task.of(model)).shares();
+            long states = shares.stream().mapToLong(share -> share.states().longValue()).sum();
+            long edges = shares.stream().mapToLong(share -> share.edges().longValue()).sum();
+
+            String graph = export(model, 1, states, BigInteger.valueOf(edges));
+
+            assertThat(graph).as("seed %s", seed).startsWith("des (0, " + edges + ", " + states + ")\n").isEqualTo(export(model, 3, states, null));
+            assertThat(graph.lines().distinct()).hasSize((int) edges + 1);
+        }
+    }
+
+    @Test
+    void statesSpanPagesAndHoldLargeNumbers() throws IOException {
+        Model model = Models.parse("""
+                module Heap { place full = 2147483647, left = 70000  transition take : left[2000000000, inf] + full -> }
+                configuration Only { instance heap : Heap }
+                """);
+
+        assertThat(export(model, 2, 70_001, null)).endsWith("(69999, \"wait 2000000000, fire heap.take\", 70000)\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 9", "9, 9", "8, 10"})
+    void countsThatDifferFromTheChecksFailTheExport(long states, BigInteger edges) {
+        assertThatThrownBy(() -> export(PUSHER, 1, states, edges)).hasMessageContaining("its check reported");
+    }
+
+    @Test
+    void aGraphPastTheLimitsIsRefusedBeforeAnyWork() {
+        assertThatThrownBy(() -> export(PUSHER, 1, 2_000_000_000L, null)).isInstanceOf(NoVerdictException.class).hasMessageContaining("at most");
+        assertThatThrownBy(() -> export(PUSHER, 1, 500_000_000L, null)).isInstanceOf(NoVerdictException.class).hasMessageContaining("out of memory");
+    }
+
+    private static String export(Model model, int threads, long states, BigInteger edges) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        new GraphExport(model, threads, new MemoryPool(1 << 26), _ -> {}).write(BigInteger.valueOf(states), edges, GraphExport.Format.AUT, output);
+        return output.toString(UTF_8);
+    }
+}

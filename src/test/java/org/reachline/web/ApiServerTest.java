@@ -1,0 +1,120 @@
+package org.reachline.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Credentials;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.Base64;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+class ApiServerTest {
+    private static final Credentials CREDENTIALS = Credentials.generate();
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
+    private static final String BEARER = "Bearer " + CREDENTIALS.secret();
+    private static final String PASSWORD = "Basic " + Base64.getEncoder().encodeToString(("me:" + CREDENTIALS.secret()).getBytes(UTF_8));
+    private static final String SOURCES = "\"sources\": {\"main\": \"m\", \"files\": {\"m\": \"IyA=\"}}";
+
+    private final FakeJobs jobs = new FakeJobs();
+    private final HttpClient http = HttpClient.newBuilder().sslContext(CREDENTIALS.clientContext()).build();
+    private ApiServer server;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = new ApiServer(jobs, CREDENTIALS, ANY_PORT);
+    }
+
+    @AfterEach
+    void stop() {
+        http.shutdownNow();
+        server.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/", "/main.js", "/metrics", "/api/v1/status", "/api/v1/jobs"})
+    void everyPathNeedsTheSecret(String path) throws Exception {
+        assertThat(send(request(path)).statusCode()).isEqualTo(401);
+        for (String wrong : List.of("Bearer wrong", "Bearer", "Basic ???", "Basic bWU6d3Jvbmc=")) {
+            assertThat(send(request(path).header("Authorization", wrong)).statusCode()).isEqualTo(401);
+        }
+        assertThat(send(request(path).header("Authorization", BEARER)).statusCode()).isEqualTo(200);
+        assertThat(send(request(path).header("Authorization", PASSWORD)).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aBrowsersPasswordChangesNothing() throws Exception {
+        HttpRequest.Builder post = request("/api/v1/jobs").POST(BodyPublishers.ofString("{" + SOURCES + "}"));
+
+        assertThat(send(post.header("Authorization", PASSWORD)).statusCode()).isEqualTo(401);
+        assertThat(jobs.submissions).isEmpty();
+    }
+
+    @Test
+    void aSubmissionNeedsOnlyItsSources() throws Exception {
+        HttpResponse<String> response = submit(BodyPublishers.ofString("{\"key\": \"k\", " + SOURCES + "}"));
+
+        assertThat(response.statusCode()).isEqualTo(201);
+        assertThat(response.body()).isEqualTo("{\"job\":\"k\"}\n");
+        assertThat(jobs.submissions.get("k").options()).isEqualTo(CheckOptions.DEFAULT);
+        assertThat(jobs.submissions.get("k").sources().files().get("m")).isEqualTo("# ".getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "{", "{}", "{\"sources\": {}}", "{" + SOURCES + ", \"options\": {\"max_states\": -1}}"})
+    void aBadSubmissionIsToldItsCause(String body) throws Exception {
+        HttpResponse<String> response = submit(BodyPublishers.ofString(body));
+
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).startsWith("{\"error\":");
+        assertThat(jobs.submissions).isEmpty();
+    }
+
+    @Test
+    void aBodyOfUndeclaredLengthIsCutOffAtTheLimit() throws Exception {
+        byte[] body = new byte[JobRequest.LIMIT_BYTES + 1];
+
+        assertThat(submit(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))).statusCode()).isEqualTo(413);
+    }
+
+    @Test
+    void tlsPresentsTheClustersCertificate() throws Exception {
+        try (ApiServer secure = new ApiServer(jobs, CREDENTIALS, ANY_PORT, true)) {
+            URI metrics = URI.create("https://127.0.0.1:" + secure.port() + "/metrics");
+
+            assertThat(send(HttpRequest.newBuilder(metrics).header("Authorization", BEARER)).body()).isEqualTo("reachline_nodes 1\n");
+        }
+    }
+
+    @Test
+    void aPortThatIsTakenIsNamed() {
+        assertThatThrownBy(() -> new ApiServer(jobs, CREDENTIALS, new InetSocketAddress("127.0.0.1", server.port())))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("127.0.0.1:" + server.port());
+    }
+
+    private HttpResponse<String> submit(HttpRequest.BodyPublisher body) throws Exception {
+        return send(request("/api/v1/jobs").header("Authorization", BEARER).POST(body));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path));
+    }
+
+    private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}

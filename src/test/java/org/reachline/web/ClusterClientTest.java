@@ -1,0 +1,113 @@
+package org.reachline.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Credentials;
+import org.reachline.transport.Peer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.reachline.check.Status;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.testing.Models;
+
+class ClusterClientTest {
+    private static final Credentials CREDENTIALS = Credentials.generate();
+    private static final Submission SUBMISSION = new Submission(
+            "key", "ada", "pusher", Models.sources(Models.PUSHER), new CheckOptions(false, CheckOptions.Method.EXPLORE, 3, 99, true, 250));
+
+    private final List<ApiServer> servers = new ArrayList<>();
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(ApiServer::close);
+    }
+
+    @Test
+    void passesOverDeadPausedAndCutOffMembersWithOneKey() throws IOException {
+        FakeJobs cutOff = new FakeJobs();
+        cutOff.acknowledge = _ -> CompletableFuture.failedFuture(new UnavailableException("no leader"));
+        FakeJobs healthy = new FakeJobs();
+        int cutOffPort = serve(cutOff);
+        int healthyPort = serve(healthy);
+
+        try (ServerSocket paused = listen();
+                ClusterClient client = client(CREDENTIALS, System::nanoTime, closedPort(), paused.getLocalPort(), cutOffPort, healthyPort)) {
+            assertThat(client.submit(SUBMISSION)).isEqualTo("key");
+        }
+        assertThat(cutOff.submissions).isEqualTo(healthy.submissions).containsExactly(Map.entry("key", SUBMISSION));
+    }
+
+    @Test
+    void followsAJobToItsEnd() throws IOException {
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(new FakeJobs()))) {
+            String job = client.submit(SUBMISSION);
+
+            assertThat(client.result(job, Duration.ZERO).status()).isEqualTo(Status.QUEUED);
+            assertThat(client.sources(job)).isEqualTo(SUBMISSION.sources());
+            assertThat(client.cancel(job).status()).isEqualTo(Status.CANCELLED);
+            assertThat(client.jobs(5)).singleElement().matches(summary -> summary.status() == Status.CANCELLED);
+            assertThat(client.status().nodes().getFirst().peer()).isEqualTo(FakeJobs.NODE);
+            assertThatThrownBy(() -> client.cancel("other")).isInstanceOf(UnknownJobException.class);
+            assertThatThrownBy(() -> client.cancel("../status")).isInstanceOf(UnknownJobException.class);
+        }
+    }
+
+    @Test
+    void aRefusalAndAWrongSecretAreFinal() throws IOException {
+        FakeJobs full = new FakeJobs();
+        full.acknowledge = _ -> CompletableFuture.failedFuture(new RefusedException("the queue is full"));
+        int port = serve(full);
+
+        try (ClusterClient member = client(CREDENTIALS, System::nanoTime, port);
+                ClusterClient stranger = client(Credentials.generate(), System::nanoTime, port)) {
+            assertThatThrownBy(() -> member.submit(SUBMISSION)).isInstanceOf(RefusedException.class).hasMessage("the queue is full");
+            assertThatThrownBy(stranger::status).isInstanceOf(RefusedException.class).hasMessageContaining("secret");
+        }
+    }
+
+    @Test
+    void givesUpOnAClusterThatStaysDown() throws IOException {
+        AtomicLong clock = new AtomicLong();
+
+        try (ClusterClient client = client(CREDENTIALS, () -> clock.addAndGet(Duration.ofSeconds(1).toNanos()), closedPort())) {
+            assertThatThrownBy(client::status).isInstanceOf(UnavailableException.class).hasMessageContaining("cannot connect");
+        }
+    }
+
+    private int serve(FakeJobs jobs) throws IOException {
+        servers.add(new ApiServer(jobs, CREDENTIALS, new InetSocketAddress("127.0.0.1", 0)));
+        return servers.getLast().port();
+    }
+
+    private static ServerSocket listen() throws IOException {
+        return new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+    }
+
+    private static int closedPort() throws IOException {
+        try (ServerSocket socket = listen()) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private static ClusterClient client(Credentials credentials, LongSupplier nanoClock, int... apiPorts) {
+        List<Peer> members = IntStream.of(apiPorts).mapToObj(port -> new Peer("n" + port, "127.0.0.1", port - 1, "here")).toList();
+        return new ClusterClient(new ClusterFile(1, members, credentials), new Patience(nanoClock));
+    }
+}

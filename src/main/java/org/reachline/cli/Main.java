@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import static java.util.Objects.requireNonNull;
+import java.util.List;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -17,8 +19,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
-        usageHelpAutoWidth = true,
-        subcommands = {
+        usageHelpAutoWidth = true)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             CheckCommand.class,
             SubmitCommand.class,
             ResultCommand.class,
@@ -26,11 +29,10 @@ import picocli.CommandLine.ScopeType;
             CancelCommand.class,
             ReplayCommand.class,
             ExportCommand.class,
-            CommandLine.HelpCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -40,7 +42,7 @@ public final class Main {
     /** Runs one command line and returns its exit code. */
     static int run(PrintWriter out, PrintWriter err, String... arguments) {
         try {
-            return new CommandLine(new Main())
+            return parser(arguments)
                     .setOut(out)
                     .setErr(err)
                     .setExpandAtFiles(false)
@@ -54,6 +56,17 @@ public final class Main {
             out.flush();
             err.flush();
         }
+    }
+
+    /** Each command's options cost start-up time, so only the one that is named is set up, unless it lists the rest. */
+    private static CommandLine parser(String... arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> arguments.length > 0 && type != CommandLine.HelpCommand.class)
+                .filter(type -> requireNonNull(type.getAnnotation(Command.class)).name().equals(arguments[0]))
+                .toList();
+        CommandLine parser = new CommandLine(new Main());
+        (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
+        return parser;
     }
 
     private static PrintWriter writer(FileDescriptor stream) {

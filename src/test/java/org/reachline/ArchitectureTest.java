@@ -17,8 +17,28 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     /** Each package may use only those before it. */
     private static final List<String> LAYERS = List.of(
-            "model", "task", "graph", "transport", "store", "catalog", "interpreter", "language", "warning", "canonical",
-            "space", "compose", "encoding", "explore", "check", "cluster", "report", "export", "web", "generate", "bench", "cli");
+            "model",
+            "task",
+            "graph",
+            "transport",
+            "store",
+            "catalog",
+            "interpreter",
+            "language",
+            "warning",
+            "canonical",
+            "space",
+            "compose",
+            "encoding",
+            "explore",
+            "check",
+            "cluster",
+            "report",
+            "export",
+            "web",
+            "generate",
+            "bench",
+            "cli");
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -26,7 +46,8 @@ class ArchitectureTest {
 
     @Test
     void everyPackageHasItsPlaceInTheLayers() {
-        assertThat(PRODUCT.stream().map(type -> type.getPackageName().split("\\.", -1)[2])).isSubsetOf(LAYERS);
+        assertThat(PRODUCT.stream().map(type -> type.getPackageName().split("\\.", -1)[2]))
+                .isSubsetOf(LAYERS);
     }
 
     @Test

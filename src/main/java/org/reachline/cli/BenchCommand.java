@@ -76,7 +76,7 @@ final class BenchCommand {
 
         Setup setup() {
             Path program =
-                    launcher == null ? Path.of(System.getProperty("reachline.home", "."), "reachline") : launcher;
+                    launcher == null ? Main.launcher() : launcher;
             return new Setup(
                     List.of(program.toAbsolutePath().toString()), cluster, nodes, threads, memory, checkOptions);
         }

@@ -1,11 +1,13 @@
 package org.reachline.cli;
 
 import static java.util.Objects.requireNonNull;
-import java.util.List;
+
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,6 +31,8 @@ public final class Main {
             CancelCommand.class,
             ReplayCommand.class,
             ExportCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class);
@@ -58,11 +62,17 @@ public final class Main {
         }
     }
 
+    /** Returns the script that started this process, in a copy that no rebuild changes. */
+    static Path launcher() {
+        return Path.of(System.getProperty("reachline.home", "."), "reachline").toAbsolutePath();
+    }
+
     /** Each command's options cost start-up time, so only the one that is named is set up, unless it lists the rest. */
     private static CommandLine parser(String... arguments) {
         List<Class<?>> named = COMMANDS.stream()
                 .filter(type -> arguments.length > 0 && type != CommandLine.HelpCommand.class)
-                .filter(type -> requireNonNull(type.getAnnotation(Command.class)).name().equals(arguments[0]))
+                .filter(type ->
+                        requireNonNull(type.getAnnotation(Command.class)).name().equals(arguments[0]))
                 .toList();
         CommandLine parser = new CommandLine(new Main());
         (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);

@@ -1,18 +1,19 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import javax.xml.parsers.DocumentBuilderFactory;
-import org.junit.jupiter.api.BeforeEach;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.testing.Models;
@@ -38,21 +39,36 @@ class CheckCommandTest {
 
     @Test
     void jsonHasTheDocumentedNames() throws IOException {
-        JsonNode result = new ObjectMapper().readTree(check("--json", "--no-reuse", pusher).expect(1).out());
+        JsonNode result = new ObjectMapper()
+                .readTree(check("--json", "--no-reuse", pusher).expect(1).out());
 
-        assertThat(result.fieldNames()).toIterable().contains("model", "job", "status", "states", "edges", "deadlock", "configurations", "work");
+        assertThat(result.fieldNames())
+                .toIterable()
+                .contains("model", "job", "status", "states", "edges", "deadlock", "configurations", "work");
         assertThat(result.get("status").asText()).isEqualTo("complete");
         assertThat(result.get("states").asInt()).isEqualTo(8);
         assertThat(result.get("edges").asInt()).isEqualTo(9);
-        assertThat(result.at("/configurations/1/counterexamples/0/trace/3").toString()).isEqualTo("{\"wait\":0,\"switch\":\"derate\"}");
-        assertThat(result.get("work").fieldNames()).toIterable()
-                .contains("explored_states", "components_built", "components_reused", "configurations_reused", "resumed_states", "bytes_sent", "seconds");
+        assertThat(result.at("/configurations/1/counterexamples/0/trace/3").toString())
+                .isEqualTo("{\"wait\":0,\"switch\":\"derate\"}");
+        assertThat(result.get("work").fieldNames())
+                .toIterable()
+                .contains(
+                        "explored_states",
+                        "components_built",
+                        "components_reused",
+                        "configurations_reused",
+                        "resumed_states",
+                        "bytes_sent",
+                        "seconds");
     }
 
     @Test
     void textTellsTimeTransitionsChangesAndWhatEachModuleWaitsFor() {
         assertThat(check(pusher).expect(1).out())
-                .contains("DEADLOCK in 1 of 2 configurations", "8 states, 9 edges", "Deadlock in Slow, after 7 steps, at time 12")
+                .contains(
+                        "DEADLOCK in 1 of 2 configurations",
+                        "8 states, 9 edges",
+                        "Deadlock in Slow, after 7 steps, at time 12")
                 .containsPattern("7 +12 +ctl.wear +-ctl.holding \\+ctl.worn")
                 .containsPattern("cyl: .*ctl.release");
     }
@@ -86,10 +102,14 @@ class CheckCommandTest {
                 configuration Only { instance tap : Tap }
                 """);
 
-        assertThat(check("--json", broken, lamp, folder.resolve("absent.tnces")).expect(2).results())
+        assertThat(check("--json", broken, lamp, folder.resolve("absent.tnces"))
+                        .expect(2)
+                        .results())
                 .extracting(Result::status)
                 .containsExactly(Status.INVALID, Status.COMPLETE, Status.INVALID);
-        assertThat(check("--json", "--max-states", "1e4", unbounded, broken, pusher).expect(3).results())
+        assertThat(check("--json", "--max-states", "1e4", unbounded, broken, pusher)
+                        .expect(3)
+                        .results())
                 .extracting(Result::status)
                 .containsExactly(Status.FAILED, Status.INVALID, Status.COMPLETE);
     }
@@ -109,10 +129,16 @@ class CheckCommandTest {
 
         check("--junit", junit, pusher, lamp, odd).expect(2);
 
-        Element suites = DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder().parse(junit.toFile()).getDocumentElement();
-        assertThat(Stream.of("tests", "failures", "errors").map(suites::getAttribute)).containsExactly("4", "1", "1");
-        assertThat(suites.getElementsByTagName("failure").item(0).getTextContent()).contains("switch derate");
-        assertThat(((Element) suites.getElementsByTagName("testsuite").item(2)).getAttribute("name")).endsWith("<a&\"b\uFFFD>.tnces");
+        Element suites = DocumentBuilderFactory.newDefaultInstance()
+                .newDocumentBuilder()
+                .parse(junit.toFile())
+                .getDocumentElement();
+        assertThat(Stream.of("tests", "failures", "errors").map(suites::getAttribute))
+                .containsExactly("4", "1", "1");
+        assertThat(suites.getElementsByTagName("failure").item(0).getTextContent())
+                .contains("switch derate");
+        assertThat(((Element) suites.getElementsByTagName("testsuite").item(2)).getAttribute("name"))
+                .endsWith("<a&\"b\uFFFD>.tnces");
     }
 
     @Test
@@ -122,12 +148,24 @@ class CheckCommandTest {
         check("--traces", traces, pusher, pusher).expect(1);
 
         try (Stream<Path> files = Files.list(traces)) {
-            assertThat(files).hasSize(2).allSatisfy(trace -> Run.of("replay", pusher, trace).expect(0));
+            assertThat(files)
+                    .hasSize(2)
+                    .allSatisfy(trace -> Run.of("replay", pusher, trace).expect(0));
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--threads=0", "--memory=lots", "--method=guess", "--spread=3", "--max-states=0", "--checkpoint-every=-1", "--cluster=absent.json", "--colour"})
+    @ValueSource(
+            strings = {
+                "--threads=0",
+                "--memory=lots",
+                "--method=guess",
+                "--spread=3",
+                "--max-states=0",
+                "--checkpoint-every=-1",
+                "--cluster=absent.json",
+                "--colour"
+            })
     void badUsageIsNamedAndExitsWithTwo(String option) {
         Run run = check(option, lamp).expect(2);
 
@@ -136,6 +174,7 @@ class CheckCommandTest {
     }
 
     private Run check(Object... arguments) {
-        return Run.of(Stream.concat(Stream.of("check", "--data", folder.resolve("data")), Stream.of(arguments)).toArray());
+        return Run.of(Stream.concat(Stream.of("check", "--data", folder.resolve("data")), Stream.of(arguments))
+                .toArray());
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,14 +34,19 @@ class ExportCommandTest {
 
         List<String> lines = Files.readAllLines(outputs.resolve("graph.dot"));
         assertThat(lines).filteredOn(line -> line.contains(" -> ")).hasSize(9);
-        assertThat(lines).filteredOn(line -> line.contains("color=red")).containsExactly("  7 [label=\"Slow\\nctl.worn\\ncyl.extended\", color=red];");
+        assertThat(lines)
+                .filteredOn(line -> line.contains("color=red"))
+                .containsExactly("  7 [label=\"Slow\\nctl.worn\\ncyl.extended\", color=red];");
     }
 
     @Test
     void aModelWithoutAVerdictLeavesTheOldFileAndNoOther() throws IOException {
         Path old = Files.writeString(outputs.resolve("graph.aut"), "old");
 
-        export("module Tap { place sink  transition drip : -> sink } configuration Only { instance tap : Tap }", "graph.aut").expect(3);
+        export(
+                        "module Tap { place sink  transition drip : -> sink } configuration Only { instance tap : Tap }",
+                        "graph.aut")
+                .expect(3);
 
         try (Stream<Path> files = Files.list(outputs)) {
             assertThat(files).containsExactly(old);
@@ -50,6 +56,14 @@ class ExportCommandTest {
 
     private Run export(String text, String output) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
-        return Run.of("export", model, "--data", folder.resolve("data"), "--max-states", "1e4", "-o", outputs.resolve(output));
+        return Run.of(
+                "export",
+                model,
+                "--data",
+                folder.resolve("data"),
+                "--max-states",
+                "1e4",
+                "-o",
+                outputs.resolve(output));
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,12 +47,22 @@ class ReplayCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "null", "[]", "{}", "{\"kind\": \"deadlock\", \"configuration\": \"Slow\", \"trace\": [{\"wait\": 0.5}]}"})
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "[]",
+                "{}",
+                "{\"kind\": \"deadlock\", \"configuration\": \"Slow\", \"trace\": [{\"wait\": 0.5}]}"
+            })
     void aFileThatIsNoTraceIsBadInput(String content) throws IOException {
         assertThat(replay(content).expect(2).err()).contains("is not a trace file");
     }
 
     private Run replay(String trace) throws IOException {
-        return Run.of("replay", Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER), Files.writeString(folder.resolve("trace.json"), trace));
+        return Run.of(
+                "replay",
+                Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER),
+                Files.writeString(folder.resolve("trace.json"), trace));
     }
 }

@@ -1,15 +1,16 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.nio.charset.StandardCharsets;
 import org.reachline.check.Result;
 import org.reachline.report.Json;
 
@@ -19,7 +20,8 @@ record Run(int exitCode, String out, String err) {
     static Run of(Object... arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
-        int exitCode = Main.run(new PrintWriter(out), new PrintWriter(err), words(arguments).toArray(String[]::new));
+        int exitCode = Main.run(
+                new PrintWriter(out), new PrintWriter(err), words(arguments).toArray(String[]::new));
         return new Run(exitCode, out.toString(), err.toString());
     }
 
@@ -27,13 +29,18 @@ record Run(int exitCode, String out, String err) {
     static Run launch(Path folder, Object... command) throws IOException, InterruptedException {
         Path out = Files.createTempFile(folder, "out", null);
         Path err = Files.createTempFile(folder, "err", null);
-        ProcessBuilder builder = new ProcessBuilder(words(command)).directory(folder.toFile()).redirectOutput(out.toFile()).redirectError(err.toFile());
+        ProcessBuilder builder = new ProcessBuilder(words(command))
+                .directory(folder.toFile())
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile());
         builder.environment().put("LC_ALL", "C");
         builder.environment().put("XDG_CACHE_HOME", folder.resolve("cache").toString());
         builder.environment().remove("REACHLINE_CLUSTER");
         Process process = builder.start();
         try {
-            assertThat(process.waitFor(10, TimeUnit.MINUTES)).as("%s ends", builder.command()).isTrue();
+            assertThat(process.waitFor(10, TimeUnit.MINUTES))
+                    .as("%s ends", builder.command())
+                    .isTrue();
         } finally {
             process.destroyForcibly();
         }
@@ -46,7 +53,9 @@ record Run(int exitCode, String out, String err) {
     }
 
     List<Result> results() {
-        return out.lines().map(line -> Json.read(line.getBytes(StandardCharsets.UTF_8), Result.class)).toList();
+        return out.lines()
+                .map(line -> Json.read(line.getBytes(StandardCharsets.UTF_8), Result.class))
+                .toList();
     }
 
     private static List<String> words(Object... arguments) {

@@ -1,7 +1,10 @@
 package org.reachline.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
@@ -13,9 +16,6 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayOutputStream;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
@@ -28,12 +28,19 @@ class GraphExportTest {
         for (int seed = 0; seed < 100; seed++) {
             Model model = RandomModels.model(seed);
             List<Share> shares = PlainExplorer.explore(Task.of(model)).shares();
-            long states = shares.stream().mapToLong(share -> share.states().longValue()).sum();
-            long edges = shares.stream().mapToLong(share -> share.edges().longValue()).sum();
+            long states = shares.stream()
+                    .mapToLong(share -> share.states().longValue())
+                    .sum();
+            long edges = shares.stream()
+                    .mapToLong(share -> share.edges().longValue())
+                    .sum();
 
             String graph = export(model, 1, states, BigInteger.valueOf(edges));
 
-            assertThat(graph).as("seed %s", seed).startsWith("des (0, " + edges + ", " + states + ")\n").isEqualTo(export(model, 3, states, null));
+            assertThat(graph)
+                    .as("seed %s", seed)
+                    .startsWith("des (0, " + edges + ", " + states + ")\n")
+                    .isEqualTo(export(model, 3, states, null));
             assertThat(graph.lines().distinct()).hasSize((int) edges + 1);
         }
     }
@@ -56,13 +63,18 @@ class GraphExportTest {
 
     @Test
     void aGraphPastTheLimitsIsRefusedBeforeAnyWork() {
-        assertThatThrownBy(() -> export(PUSHER, 1, 2_000_000_000L, null)).isInstanceOf(NoVerdictException.class).hasMessageContaining("at most");
-        assertThatThrownBy(() -> export(PUSHER, 1, 500_000_000L, null)).isInstanceOf(NoVerdictException.class).hasMessageContaining("out of memory");
+        assertThatThrownBy(() -> export(PUSHER, 1, 2_000_000_000L, null))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("at most");
+        assertThatThrownBy(() -> export(PUSHER, 1, 500_000_000L, null))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("out of memory");
     }
 
     private static String export(Model model, int threads, long states, BigInteger edges) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        new GraphExport(model, threads, new MemoryPool(1 << 26), _ -> {}).write(BigInteger.valueOf(states), edges, GraphExport.Format.AUT, output);
+        new GraphExport(model, threads, new MemoryPool(1 << 26), _ -> {})
+                .write(BigInteger.valueOf(states), edges, GraphExport.Format.AUT, output);
         return output.toString(UTF_8);
     }
 }

@@ -1,17 +1,11 @@
 package org.reachline.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.task.CheckOptions;
-import org.reachline.transport.Credentials;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,18 +13,26 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Credentials;
 
 class ApiServerTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
     private static final String BEARER = "Bearer " + CREDENTIALS.secret();
-    private static final String PASSWORD = "Basic " + Base64.getEncoder().encodeToString(("me:" + CREDENTIALS.secret()).getBytes(UTF_8));
+    private static final String PASSWORD =
+            "Basic " + Base64.getEncoder().encodeToString(("me:" + CREDENTIALS.secret()).getBytes(UTF_8));
     private static final String SOURCES = "\"sources\": {\"main\": \"m\", \"files\": {\"m\": \"IyA=\"}}";
 
     private final FakeJobs jobs = new FakeJobs();
-    private final HttpClient http = HttpClient.newBuilder().sslContext(CREDENTIALS.clientContext()).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().sslContext(CREDENTIALS.clientContext()).build();
     private ApiServer server;
 
     @BeforeEach
@@ -49,10 +51,13 @@ class ApiServerTest {
     void everyPathNeedsTheSecret(String path) throws Exception {
         assertThat(send(request(path)).statusCode()).isEqualTo(401);
         for (String wrong : List.of("Bearer wrong", "Bearer", "Basic ???", "Basic bWU6d3Jvbmc=")) {
-            assertThat(send(request(path).header("Authorization", wrong)).statusCode()).isEqualTo(401);
+            assertThat(send(request(path).header("Authorization", wrong)).statusCode())
+                    .isEqualTo(401);
         }
-        assertThat(send(request(path).header("Authorization", BEARER)).statusCode()).isEqualTo(200);
-        assertThat(send(request(path).header("Authorization", PASSWORD)).statusCode()).isEqualTo(200);
+        assertThat(send(request(path).header("Authorization", BEARER)).statusCode())
+                .isEqualTo(200);
+        assertThat(send(request(path).header("Authorization", PASSWORD)).statusCode())
+                .isEqualTo(200);
     }
 
     @Test
@@ -74,7 +79,15 @@ class ApiServerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "null", "{", "{}", "{\"sources\": {}}", "{" + SOURCES + ", \"options\": {\"max_states\": -1}}"})
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "{",
+                "{}",
+                "{\"sources\": {}}",
+                "{" + SOURCES + ", \"options\": {\"max_states\": -1}}"
+            })
     void aBadSubmissionIsToldItsCause(String body) throws Exception {
         HttpResponse<String> response = submit(BodyPublishers.ofString(body));
 
@@ -87,7 +100,9 @@ class ApiServerTest {
     void aBodyOfUndeclaredLengthIsCutOffAtTheLimit() throws Exception {
         byte[] body = new byte[JobRequest.LIMIT_BYTES + 1];
 
-        assertThat(submit(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))).statusCode()).isEqualTo(413);
+        assertThat(submit(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
+                        .statusCode())
+                .isEqualTo(413);
     }
 
     @Test
@@ -95,7 +110,9 @@ class ApiServerTest {
         try (ApiServer secure = new ApiServer(jobs, CREDENTIALS, ANY_PORT, true)) {
             URI metrics = URI.create("https://127.0.0.1:" + secure.port() + "/metrics");
 
-            assertThat(send(HttpRequest.newBuilder(metrics).header("Authorization", BEARER)).body()).isEqualTo("reachline_nodes 1\n");
+            assertThat(send(HttpRequest.newBuilder(metrics).header("Authorization", BEARER))
+                            .body())
+                    .isEqualTo("reachline_nodes 1\n");
         }
     }
 

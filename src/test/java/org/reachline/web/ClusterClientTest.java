@@ -2,7 +2,11 @@ package org.reachline.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,26 +15,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.reachline.task.CheckOptions;
-import org.reachline.transport.Credentials;
-import org.reachline.transport.Peer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.task.CheckOptions;
 import org.reachline.testing.Models;
+import org.reachline.transport.Credentials;
+import org.reachline.transport.Peer;
 
 class ClusterClientTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
     private static final Submission SUBMISSION = new Submission(
-            "key", "ada", "pusher", Models.sources(Models.PUSHER), new CheckOptions(false, CheckOptions.Method.EXPLORE, 3, 99, true, 250));
+            "key",
+            "ada",
+            "pusher",
+            Models.sources(Models.PUSHER),
+            new CheckOptions(false, CheckOptions.Method.EXPLORE, 3, 99, true, 250));
 
     private final List<ApiServer> servers = new ArrayList<>();
 
@@ -48,7 +53,8 @@ class ClusterClientTest {
         int healthyPort = serve(healthy);
 
         try (ServerSocket paused = listen();
-                ClusterClient client = client(CREDENTIALS, System::nanoTime, closedPort(), paused.getLocalPort(), cutOffPort, healthyPort)) {
+                ClusterClient client = client(
+                        CREDENTIALS, System::nanoTime, closedPort(), paused.getLocalPort(), cutOffPort, healthyPort)) {
             assertThat(client.submit(SUBMISSION)).isEqualTo("key");
         }
         assertThat(cutOff.submissions).isEqualTo(healthy.submissions).containsExactly(Map.entry("key", SUBMISSION));
@@ -77,8 +83,12 @@ class ClusterClientTest {
 
         try (ClusterClient member = client(CREDENTIALS, System::nanoTime, port);
                 ClusterClient stranger = client(Credentials.generate(), System::nanoTime, port)) {
-            assertThatThrownBy(() -> member.submit(SUBMISSION)).isInstanceOf(RefusedException.class).hasMessage("the queue is full");
-            assertThatThrownBy(stranger::status).isInstanceOf(RefusedException.class).hasMessageContaining("secret");
+            assertThatThrownBy(() -> member.submit(SUBMISSION))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessage("the queue is full");
+            assertThatThrownBy(stranger::status)
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("secret");
         }
     }
 
@@ -86,8 +96,11 @@ class ClusterClientTest {
     void givesUpOnAClusterThatStaysDown() throws IOException {
         AtomicLong clock = new AtomicLong();
 
-        try (ClusterClient client = client(CREDENTIALS, () -> clock.addAndGet(Duration.ofSeconds(1).toNanos()), closedPort())) {
-            assertThatThrownBy(client::status).isInstanceOf(UnavailableException.class).hasMessageContaining("cannot connect");
+        try (ClusterClient client =
+                client(CREDENTIALS, () -> clock.addAndGet(Duration.ofSeconds(1).toNanos()), closedPort())) {
+            assertThatThrownBy(client::status)
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("cannot connect");
         }
     }
 
@@ -107,7 +120,9 @@ class ClusterClientTest {
     }
 
     private static ClusterClient client(Credentials credentials, LongSupplier nanoClock, int... apiPorts) {
-        List<Peer> members = IntStream.of(apiPorts).mapToObj(port -> new Peer("n" + port, "127.0.0.1", port - 1, "here")).toList();
+        List<Peer> members = IntStream.of(apiPorts)
+                .mapToObj(port -> new Peer("n" + port, "127.0.0.1", port - 1, "here"))
+                .toList();
         return new ClusterClient(new ClusterFile(1, members, credentials), new Patience(nanoClock));
     }
 }

@@ -7,8 +7,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
@@ -16,6 +14,8 @@ import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
 
 /** Keeps submissions under their keys, and answers with the results that a test sets. */
 final class FakeJobs implements JobService {
@@ -29,13 +29,17 @@ final class FakeJobs implements JobService {
     @Override
     public CompletableFuture<String> submit(Submission submission) {
         submissions.put(submission.key(), submission);
-        results.putIfAbsent(submission.key(), new Result.Pending(submission.model(), submission.key(), Status.QUEUED, Progress.NONE));
+        results.putIfAbsent(
+                submission.key(),
+                new Result.Pending(submission.model(), submission.key(), Status.QUEUED, Progress.NONE));
         return acknowledge.apply(submission.key());
     }
 
     @Override
     public CompletableFuture<Result> result(String job, Duration wait) {
-        return results.containsKey(job) ? CompletableFuture.completedFuture(results.get(job)) : CompletableFuture.failedFuture(new UnknownJobException(job));
+        return results.containsKey(job)
+                ? CompletableFuture.completedFuture(results.get(job))
+                : CompletableFuture.failedFuture(new UnknownJobException(job));
     }
 
     @Override
@@ -46,9 +50,18 @@ final class FakeJobs implements JobService {
 
     @Override
     public CompletableFuture<List<JobSummary>> jobs(int limit) {
-        return CompletableFuture.completedFuture(new TreeMap<>(results).entrySet().stream()
-                .map(job -> new JobSummary(job.getKey(), job.getValue().model(), "ada", job.getValue().status(), 0, 1500, Progress.NONE, verdicts(job.getValue())))
-                .toList());
+        return CompletableFuture.completedFuture(new TreeMap<>(results)
+                .entrySet().stream()
+                        .map(job -> new JobSummary(
+                                job.getKey(),
+                                job.getValue().model(),
+                                "ada",
+                                job.getValue().status(),
+                                0,
+                                1500,
+                                Progress.NONE,
+                                verdicts(job.getValue())))
+                        .toList());
     }
 
     @Override
@@ -73,7 +86,9 @@ final class FakeJobs implements JobService {
 
     private static List<JobSummary.Verdict> verdicts(Result result) {
         return result instanceof Result.Complete complete
-                ? complete.configurations().stream().map(row -> new JobSummary.Verdict(row.name(), row.states(), row.deadlock(), row.violated())).toList()
+                ? complete.configurations().stream()
+                        .map(row -> new JobSummary.Verdict(row.name(), row.states(), row.deadlock(), row.violated()))
+                        .toList()
                 : List.of();
     }
 }

@@ -1,23 +1,20 @@
 package org.reachline.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
-import org.reachline.transport.Credentials;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import java.io.File;
-import java.net.InetSocketAddress;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -29,7 +26,10 @@ import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
 import org.reachline.testing.Models;
+import org.reachline.transport.Credentials;
 
 /** Drives the page in Chromium. It is skipped where there is no chromedriver, except in CI. */
 class WebPageTest {
@@ -54,11 +54,21 @@ class WebPageTest {
         JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
         server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress("127.0.0.1", 0));
         ChromeOptions options = new ChromeOptions()
-                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage");
+                .addArguments(
+                        "--headless",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--disable-background-networking",
+                        "--disable-component-update",
+                        "--disable-dev-shm-usage");
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
-        browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow()).build(), options);
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(driver.orElseThrow())
+                        .build(),
+                options);
         browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
     }
 
@@ -102,13 +112,18 @@ class WebPageTest {
     void nodesShowTheirLoadAndAMissingMember() {
         open("/#/nodes");
 
-        assertThat(find("main:has(.nodes)").getDomProperty("innerText")).contains(FakeJobs.NODE.name(), "3 of 4", "1.0 GiB of 4.0 GiB", "catalog, down");
+        assertThat(find("main:has(.nodes)").getDomProperty("innerText"))
+                .contains(FakeJobs.NODE.name(), "3 of 4", "1.0 GiB of 4.0 GiB", "catalog, down");
     }
 
     private static void add(LocalChecker checker, String job, String name, String text) {
         Sources sources = Models.sources(text);
         JOBS.submissions.put(job, new Submission(job, "ada", name, sources, CheckOptions.DEFAULT));
-        JOBS.results.put(job, checker.check(name, () -> ModelReader.parse(sources), CheckOptions.DEFAULT).result().join());
+        JOBS.results.put(
+                job,
+                checker.check(name, () -> ModelReader.parse(sources), CheckOptions.DEFAULT)
+                        .result()
+                        .join());
     }
 
     private static void open(String path) {
@@ -121,6 +136,8 @@ class WebPageTest {
     }
 
     private static List<String> currentColumn() {
-        return browser.findElements(By.cssSelector(".timeline .current")).stream().map(WebElement::getText).toList();
+        return browser.findElements(By.cssSelector(".timeline .current")).stream()
+                .map(WebElement::getText)
+                .toList();
     }
 }

@@ -1,0 +1,146 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.node.Node;
+import org.reachline.cluster.process.LocalCluster;
+import org.reachline.cluster.process.NodeProcess;
+import org.reachline.report.Json;
+import org.reachline.report.Table;
+import org.reachline.report.Words;
+import org.reachline.transport.Peer;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "cluster",
+        description = "Run a cluster on this machine (up, ps, down), or create one for many (init, form).")
+final class ClusterCommand {
+    @Spec
+    private CommandSpec spec;
+
+    /** The folder of a cluster on this machine. */
+    static final class Folder {
+        @Option(names = "--data", required = true, paramLabel = "DIR", description = "The cluster's folder.")
+        private Path data;
+
+        LocalCluster cluster() {
+            return new LocalCluster(data, List.of(Main.launcher().toString()));
+        }
+    }
+
+    @Command(
+            name = "up",
+            description = "Start the nodes that are down, write DIR/cluster.json, and return when all are ready.")
+    void up(
+            @Mixin Folder folder,
+            @Mixin Limits limits,
+            @Option(
+                            names = "--nodes",
+                            paramLabel = "N",
+                            description = "How many node processes. Default: as before, or 3.")
+                    Optional<Integer> nodes,
+            @Option(
+                            names = "--port",
+                            paramLabel = "P",
+                            defaultValue = "0",
+                            description = "The first of two ports for each node. Default: free ones.")
+                    int port)
+            throws IOException {
+        checkArgument(nodes.orElse(1) > 0, "--nodes must be at least 1");
+        Path file = folder.data.resolve("cluster.json");
+        LocalCluster cluster = folder.cluster();
+        cluster.up(nodes.orElse(Files.exists(file) ? 1 : 3), port, limits.threadsOr(0), limits.memoryBytesOr(0));
+        out().println(Words.count(cluster.ps().size(), "node") + " ready");
+        out().println("Connection file: " + file);
+        out().println("Web page:        "
+                + ClusterClient.page(ClusterFile.read(file).catalog().getFirst())
+                + " (any user; the password is the file's secret)");
+    }
+
+    @Command(name = "ps", description = "List the nodes and their processes.")
+    void ps(@Mixin Folder folder, @Option(names = "--json", description = "Print one JSON array.") boolean json)
+            throws IOException {
+        List<NodeProcess> nodes = folder.cluster().ps();
+        Table table = new Table("Node", ">Process", "Catalog", "Folder");
+        nodes.forEach(node ->
+                table.add(node.name(), Objects.toString(node.pid(), "down"), node.catalog() ? "yes" : "", node.data()));
+        out().println(json ? Json.write(nodes) : String.join("\n", table.lines()));
+    }
+
+    @Command(
+            name = "down",
+            description = "Stop the nodes. Jobs and results stay, and 'cluster up' carries on with them.")
+    void down(@Mixin Folder folder) throws IOException {
+        folder.cluster().down();
+    }
+
+    @Command(
+            name = "init",
+            description = "Write the connection file of a new cluster on many machines, with a new secret.")
+    void init(
+            @Option(
+                            names = {"-o", "--output"},
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The connection file.")
+                    Path file,
+            @Parameters(
+                            arity = "1..*",
+                            paramLabel = "[NAME=]HOST[:PORT]",
+                            description = "The catalog's members: five, or three in a cluster of under eight nodes.")
+                    List<String> members)
+            throws IOException {
+        checkArgument(
+                !Files.exists(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
+        ClusterFile cluster =
+                ClusterFile.create(members.stream().map(ClusterCommand::member).toList());
+        cluster.write(file);
+        out().println("Copy " + file + " to every machine. On each member, once:");
+        out().println("  reachline cluster form --cluster FILE --data DIR\nThen start the members:");
+        cluster.catalog()
+                .forEach(member -> out().println("  reachline node --cluster FILE --data DIR --name " + member.name()));
+        out().println("And every other node:\n  reachline node --cluster FILE --data DIR --host ADDRESS");
+    }
+
+    @Command(
+            name = "form",
+            description =
+                    "Prepare a catalog member's folder, once, before the new cluster first starts. Never after a disk is lost.")
+    void form(
+            @Mixin Connection connection,
+            @Option(names = "--data", required = true, paramLabel = "DIR", description = "The node's folder.")
+                    Path data)
+            throws IOException {
+        Node.formCatalog(connection.read(), data);
+    }
+
+    private static Peer member(String text) {
+        int separator = text.indexOf('=');
+        HostAndPort address = HostAndPort.fromString(text.substring(separator + 1));
+        String host = address.getHost();
+        String name = separator >= 0
+                ? text.substring(0, separator)
+                : host + (address.hasPort() ? "-" + address.getPort() : "");
+        checkArgument(!name.isEmpty() && !host.isEmpty(), "'%s' is not [NAME=]HOST[:PORT]", text);
+        return new Peer(name, host, address.getPortOrDefault(NodeCommand.DEFAULT_PORT), host);
+    }
+
+    private PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+}

@@ -79,9 +79,9 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        System.getProperties().putIfAbsent(LOG_LEVEL, "info");
         ClusterFile cluster = connection.read();
         Peer self = self(cluster);
+        System.getProperties().putIfAbsent(LOG_LEVEL, "info");
         String listenHost = Objects.requireNonNullElse(listen, self.host());
         Duration retention =
                 Duration.ofSeconds(Math.round(retentionDays * Duration.ofDays(1).toSeconds()));

@@ -1,0 +1,25 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+class MainTest {
+    @Test
+    void aMisspeltCommandGetsASuggestion() {
+        assertThat(Run.of("chek").expect(2).err()).contains("reachline check");
+    }
+
+    @Test
+    void helpListsTheCommandsAndTheirOptions() {
+        assertThat(Run.of("--help").expect(0).out()).contains("check", "submit", "cluster", "generate");
+        assertThat(Run.of("help", "submit").expect(0).out()).contains("--no-reuse");
+        assertThat(Run.of("cluster", "up", "--help").expect(0).out()).contains("--nodes");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1048576, 1048576", "512m, 536870912", "1.5G, 1610612736", "4GiB, 4294967296", "2048 kB, 2097152"})
+    void sizesAreReadAsPeopleWriteThem(String text, long bytes) {
+        assertThat(new SizeConverter().convert(text)).isEqualTo(bytes);
+    }
+}

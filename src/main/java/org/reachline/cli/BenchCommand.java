@@ -75,8 +75,7 @@ final class BenchCommand {
         private List<String> checkOptions = new ArrayList<>();
 
         Setup setup() {
-            Path program =
-                    launcher == null ? Main.launcher() : launcher;
+            Path program = launcher == null ? Main.launcher() : launcher;
             return new Setup(
                     List.of(program.toAbsolutePath().toString()), cluster, nodes, threads, memory, checkOptions);
         }

@@ -1,20 +1,20 @@
 package org.reachline.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import org.reachline.transport.Peer;
-import java.time.Duration;
-import java.util.stream.Stream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
+import org.reachline.transport.Peer;
 import org.reachline.web.ApiServer;
 
 /**
@@ -63,10 +63,15 @@ public final class Rehearsal {
         ClusterFile cluster = ClusterFile.create(List.of(self));
         Path data = folder.resolve("node");
         Node.formCatalog(cluster, data);
-        try (Node node = Node.start(new NodeConfig(cluster, self, LOOPBACK, data, 2, MEMORY_BYTES, Duration.ofDays(1)));
-                ApiServer server = new ApiServer(node.jobs(), cluster.credentials(), new InetSocketAddress(LOOPBACK, 0))) {
+        try (Node node =
+                        Node.start(new NodeConfig(cluster, self, LOOPBACK, data, 2, MEMORY_BYTES, Duration.ofDays(1)));
+                ApiServer server = new ApiServer(
+                        node.jobs(),
+                        cluster.credentials(),
+                        new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0))) {
             Path file = folder.resolve("cluster.json");
-            cluster.withCatalog(List.of(new Peer(self.name(), LOOPBACK, server.port() - 1, self.machine()))).write(file);
+            cluster.withCatalog(List.of(new Peer(self.name(), LOOPBACK, server.port() - 1, self.machine())))
+                    .write(file);
             check("--cluster", file.toString());
             run("submit", "--cluster", file, models.getLast());
             run("status", "--cluster", file);
@@ -78,7 +83,9 @@ public final class Rehearsal {
 
     private void check(String... venue) {
         for (String option : List.of("--json", "--method=auto", "--method=compose", "--no-reuse")) {
-            run(Stream.of(List.of("check", option), List.of(venue), models).flatMap(List::stream).toArray());
+            run(Stream.of(List.of("check", option), List.of(venue), models)
+                    .flatMap(List::stream)
+                    .toArray());
         }
     }
 

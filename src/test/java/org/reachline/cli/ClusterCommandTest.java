@@ -1,12 +1,13 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.transport.Peer;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.transport.Peer;
 
 class ClusterCommandTest {
     @TempDir
@@ -16,12 +17,16 @@ class ClusterCommandTest {
     void initNamesItsMembersAndNeverReplacesASecret() throws IOException {
         Path file = folder.resolve("cluster.json");
 
-        Run.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500", "127.0.0.2", "[::1]:7600").expect(0);
+        Run.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500", "127.0.0.2", "[::1]:7600")
+                .expect(0);
         ClusterFile cluster = ClusterFile.read(file);
         Run.of("cluster", "init", "-o", file, "127.0.0.1").expect(2);
 
-        assertThat(cluster.catalog()).containsExactly(
-                new Peer("alpha", "127.0.0.1", 7500, "127.0.0.1"), new Peer("127.0.0.2", "127.0.0.2", 7400, "127.0.0.2"), new Peer("::1-7600", "::1", 7600, "::1"));
+        assertThat(cluster.catalog())
+                .containsExactly(
+                        new Peer("alpha", "127.0.0.1", 7500, "127.0.0.1"),
+                        new Peer("127.0.0.2", "127.0.0.2", 7400, "127.0.0.2"),
+                        new Peer("::1-7600", "::1", 7600, "::1"));
         assertThat(ClusterFile.read(file)).isEqualTo(cluster);
     }
 
@@ -30,7 +35,8 @@ class ClusterCommandTest {
         Path file = folder.resolve("cluster.json");
         Run.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500").expect(0);
 
-        Run node = Run.of("node", "--cluster", file, "--data", folder.resolve("node"), "--name", "alpha", "--port", 7502);
+        Run node =
+                Run.of("node", "--cluster", file, "--data", folder.resolve("node"), "--name", "alpha", "--port", 7502);
 
         assertThat(node.expect(2).err()).contains("has alpha at 127.0.0.1:7500");
     }

@@ -1,17 +1,18 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.attribute.PosixFilePermissions;
-import org.junit.jupiter.api.BeforeAll;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
@@ -25,39 +26,55 @@ class LauncherTest {
 
     @BeforeAll
     static void install() throws Exception {
-        String archive = Run.launch(folder, Path.of("scripts/release").toAbsolutePath(), folder).expect(0).out().strip();
+        String archive = Run.launch(folder, Path.of("scripts/release").toAbsolutePath(), folder)
+                .expect(0)
+                .out()
+                .strip();
         Path home = Files.createDirectory(folder.resolve("installed here"));
-        Run.launch(folder, "tar", "-xzf", archive, "-C", home, "--strip-components", "1").expect(0);
+        Run.launch(folder, "tar", "-xzf", archive, "-C", home, "--strip-components", "1")
+                .expect(0);
         Files.createSymbolicLink(folder.resolve("reachline"), home.resolve("reachline"));
         pusher = home.resolve("examples/pusher.tnces");
     }
 
     @Test
     void theCheckoutRunsFromAnyFolder() throws Exception {
-        Run help = Run.launch(folder, "env", "REACHLINE_START_CACHE=off", Path.of("reachline").toAbsolutePath(), "--help");
+        Run help = Run.launch(
+                folder, "env", "REACHLINE_START_CACHE=off", Path.of("reachline").toAbsolutePath(), "--help");
 
         assertThat(help.expect(0).out()).contains("check", "cluster", "generate");
     }
 
     @Test
     void checksAFileNamedInAnotherScriptFromTheStartCache() throws Exception {
-        String script = "name=$(printf 'Schieber-\\303\\274.tnces'); cp \"$0\" $name; ./reachline check $name; echo $?; rm $name";
+        String script =
+                "name=$(printf 'Schieber-\\303\\274.tnces'); cp \"$0\" $name; ./reachline check $name; echo $?; rm $name";
 
-        assertThat(Run.launch(folder, "sh", "-c", script, pusher).out()).startsWith("Schieber-ü.tnces: DEADLOCK").endsWith("\n1\n");
+        assertThat(Run.launch(folder, "sh", "-c", script, pusher).out())
+                .startsWith("Schieber-ü.tnces: DEADLOCK")
+                .endsWith("\n1\n");
         // With this mode, the JVM fails instead of starting without the cache.
-        Run.launch(folder, "env", "REACHLINE_JAVA_OPTIONS=-XX:AOTMode=on", "./reachline", "--version").expect(0);
+        Run.launch(folder, "env", "REACHLINE_JAVA_OPTIONS=-XX:AOTMode=on", "./reachline", "--version")
+                .expect(0);
         try (Stream<Path> files = Files.list(folder.resolve("installed here/cache"))) {
-            assertThat(files.filter(file -> file.toString().endsWith(".aot"))).singleElement().satisfies(cache -> assertThat(cache).isNotEmptyFile());
+            assertThat(files.filter(file -> file.toString().endsWith(".aot")))
+                    .singleElement()
+                    .satisfies(cache -> assertThat(cache).isNotEmptyFile());
         }
     }
 
     @Test
     void aClusterOfProcessesAnswersAndOutlivesItsLeader() throws Exception {
         try {
-            reachline("cluster", "up", "--nodes", 3, "--threads", 1, "--data", "cluster").expect(0);
-            assertThat(Files.getPosixFilePermissions(clusterFile())).isEqualTo(PosixFilePermissions.fromString("rw-------"));
-            Path broken = Files.writeString(folder.resolve("broken.tnces"), "configuration Only { instance a : Absent }");
-            assertThat(onCluster("check", "--json", "--no-reuse", "--spread", 3, broken, pusher).expect(2).results())
+            reachline("cluster", "up", "--nodes", 3, "--threads", 1, "--data", "cluster")
+                    .expect(0);
+            assertThat(Files.getPosixFilePermissions(clusterFile()))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            Path broken =
+                    Files.writeString(folder.resolve("broken.tnces"), "configuration Only { instance a : Absent }");
+            assertThat(onCluster("check", "--json", "--no-reuse", "--spread", 3, broken, pusher)
+                            .expect(2)
+                            .results())
                     .extracting(Result::status)
                     .containsExactly(Status.INVALID, Status.COMPLETE);
             String job = onCluster("submit", broken, pusher).expect(2).out().strip();
@@ -65,7 +82,8 @@ class LauncherTest {
             String leader = json(onCluster("status", "--json")).get("leader").asText();
             kill(leader);
 
-            assertThat(onCluster("result", "--wait", job).expect(1).out()).contains("8 states, 9 edges", "switch derate");
+            assertThat(onCluster("result", "--wait", job).expect(1).out())
+                    .contains("8 states, 9 edges", "switch derate");
             assertThat(onCluster("cancel", job).expect(0).out()).contains("had already ended");
             onCluster("result", "unknown").expect(2);
             onCluster("export", "--job", job, "-o", "graph.aut").expect(0);
@@ -76,12 +94,18 @@ class LauncherTest {
             reachline("cluster", "down", "--data", "cluster").expect(0);
         }
         assertThat(nodes().findValues("pid")).hasSize(3).allMatch(JsonNode::isNull);
-        assertThat(folder.resolve("cluster/logs/node-1.log")).content().doesNotContain(ClusterFile.read(clusterFile()).credentials().secret());
+        assertThat(folder.resolve("cluster/logs/node-1.log"))
+                .content()
+                .doesNotContain(ClusterFile.read(clusterFile()).credentials().secret());
     }
 
     private static void kill(String name) throws Exception {
-        JsonNode node = nodes().valueStream().filter(one -> one.get("name").asText().equals(name)).findFirst().orElseThrow();
-        assertThat(ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly()).isTrue();
+        JsonNode node = nodes().valueStream()
+                .filter(one -> one.get("name").asText().equals(name))
+                .findFirst()
+                .orElseThrow();
+        assertThat(ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly())
+                .isTrue();
     }
 
     private static JsonNode nodes() throws Exception {
@@ -105,6 +129,7 @@ class LauncherTest {
     }
 
     private static Run launch(List<String> program, Object... arguments) throws Exception {
-        return Run.launch(folder, Stream.concat(program.stream(), Stream.of(arguments)).toArray());
+        return Run.launch(
+                folder, Stream.concat(program.stream(), Stream.of(arguments)).toArray());
     }
 }

@@ -1,9 +1,11 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+
 class MainTest {
     @Test
     void aMisspeltCommandGetsASuggestion() {

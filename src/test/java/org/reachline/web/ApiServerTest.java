@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,7 +25,7 @@ import org.reachline.transport.Credentials;
 
 class ApiServerTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
-    private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
     private static final String BEARER = "Bearer " + CREDENTIALS.secret();
     private static final String PASSWORD =
             "Basic " + Base64.getEncoder().encodeToString(("me:" + CREDENTIALS.secret()).getBytes(UTF_8));
@@ -118,7 +119,8 @@ class ApiServerTest {
 
     @Test
     void aPortThatIsTakenIsNamed() {
-        assertThatThrownBy(() -> new ApiServer(jobs, CREDENTIALS, new InetSocketAddress("127.0.0.1", server.port())))
+        assertThatThrownBy(() -> new ApiServer(
+                        jobs, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), server.port())))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("127.0.0.1:" + server.port());
     }

@@ -105,7 +105,7 @@ class ClusterClientTest {
     }
 
     private int serve(FakeJobs jobs) throws IOException {
-        servers.add(new ApiServer(jobs, CREDENTIALS, new InetSocketAddress("127.0.0.1", 0)));
+        servers.add(new ApiServer(jobs, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0)));
         return servers.getLast().port();
     }
 

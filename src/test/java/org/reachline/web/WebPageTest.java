@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,7 +53,7 @@ class WebPageTest {
             add(checker, "broken", "broken.tnces", "import \"" + MARKUP + "\"");
         }
         JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
-        server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress("127.0.0.1", 0));
+        server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
         ChromeOptions options = new ChromeOptions()
                 .addArguments(
                         "--headless",

@@ -129,7 +129,7 @@ final class ClusterCommand {
         Node.formCatalog(connection.read(), data);
     }
 
-    private static Peer member(String text) {
+    static Peer member(String text) {
         int separator = text.indexOf('=');
         HostAndPort address = HostAndPort.fromString(text.substring(separator + 1));
         String host = address.getHost();

@@ -32,6 +32,7 @@ public final class Main {
             ReplayCommand.class,
             ExportCommand.class,
             ClusterCommand.class,
+            CatalogCommand.class,
             NodeCommand.class,
             GenerateCommand.class,
             BenchCommand.class,

@@ -77,6 +77,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 () -> links().forEach(Link::tick), tickMillis, tickMillis, TimeUnit.MILLISECONDS);
     }
 
+    /** Returns a transport for a command that only calls nodes, and that no node calls. */
+    public static NettyTransport forCaller(Credentials credentials) throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        return new NettyTransport(
+                new Peer("caller", loopback.getHostAddress(), 0, ""), new InetSocketAddress(loopback, 0), credentials);
+    }
+
     @Override
     public Peer self() {
         return self;

@@ -23,8 +23,7 @@ class CatalogAdminTest {
             group.awaitAllCaughtUp();
             group.stop("c");
             group.start("spare");
-            assertThat(group.admin().replace(group.peers(), "c", peer("spare")))
-                    .containsExactly(peer("a"), peer("b"), peer("spare"));
+            assertThat(group.admin().replace("c", peer("spare"))).containsExactly(peer("a"), peer("b"), peer("spare"));
             group.awaitAllCaughtUp();
             group.start("c");
             awaitTrue(() -> !group.member("c").isMember());
@@ -38,8 +37,21 @@ class CatalogAdminTest {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "kept");
             group.start("spare");
-            assertThat(group.admin().replace(group.peers(), "a", peer("spare"))).containsExactly(peer("spare"));
+            assertThat(group.admin().replace("a", peer("spare"))).containsExactly(peer("spare"));
             awaitTrue(() -> !group.member("a").isMember());
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void oneMemberGrowsToThree() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.start(List.of("b", "c"));
+            group.admin().add(peer("b"));
+            assertThat(group.admin().add(peer("c"))).containsExactly(peer("a"), peer("b"), peer("c"));
+            group.awaitAllCaughtUp();
+            group.stop("a");
             assertThat(group.get("job")).isEqualTo("kept");
         }
     }
@@ -50,11 +62,9 @@ class CatalogAdminTest {
             group.put("job", "kept");
             group.start("spare");
             CatalogAdmin admin = group.admin();
-            assertThatThrownBy(() -> admin.recover(group.peers(), List.of())).hasMessageContaining("needs no recovery");
-            assertThatThrownBy(() -> admin.replace(group.peers(), "a", peer("absent")))
-                    .hasMessageContaining("absent does not answer");
-            assertThatThrownBy(() -> admin.replace(group.peers(), "z", peer("spare")))
-                    .hasMessageContaining("z is not one of");
+            assertThatThrownBy(() -> admin.recover(List.of())).hasMessageContaining("needs no recovery");
+            assertThatThrownBy(() -> admin.replace("a", peer("absent"))).hasMessageContaining("absent does not answer");
+            assertThatThrownBy(() -> admin.replace("z", peer("spare"))).hasMessageContaining("z is not one of");
         }
     }
 
@@ -71,7 +81,7 @@ class CatalogAdminTest {
             group.start(List.of("a", "b", "spare"));
             List.of("a", "b").forEach(name -> await(() -> group.standing(name)));
 
-            Recovery recovery = group.admin().recover(group.peers(), List.of(peer("spare")));
+            Recovery recovery = group.admin().recover(List.of(peer("spare")));
 
             assertThat(recovery.source()).contains(peer("b"));
             assertThat(recovery.lastChange()).isPresent();
@@ -92,7 +102,7 @@ class CatalogAdminTest {
             group.stop("a");
             group.wipe("a");
             group.start("a");
-            assertThat(group.admin().recover(group.peers(), List.of()).source()).isEmpty();
+            assertThat(group.admin().recover(List.of()).source()).isEmpty();
             assertThat(group.get("job")).isEqualTo("absent");
         }
     }

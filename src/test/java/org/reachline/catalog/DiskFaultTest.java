@@ -60,6 +60,30 @@ class DiskFaultTest {
     }
 
     @Test
+    void aLogThatEndsBeforeItsSnapshotIsContinuedWithoutAGap() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            Path seed = file(group, "a", "/snapshots/");
+            group.put("job", "first");
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.put("large", "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes()));
+            awaitTrue(() -> !Files.exists(seed));
+            group.stop("a");
+            Path log =
+                    group.folder("a").relativize(file(group, "a", "/raft-meta").getParent());
+            TestGroup.delete(group.folder("a").resolve(log));
+            Files.move(group.folder("a-backup").resolve(log), group.folder("a").resolve(log));
+            for (String value : List.of("second", "third")) {
+                group.start("a");
+                group.put("job", value);
+                group.stop("a");
+            }
+            assertThat(new CatalogFolder(group.folder("a")).asideFolder()).doesNotExist();
+        }
+    }
+
+    @Test
     void aLeaderWhoseSnapshotHasRottedSendsAFreshOne() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");

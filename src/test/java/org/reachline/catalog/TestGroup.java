@@ -103,7 +103,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     CatalogAdmin admin() {
-        return new CatalogAdmin(network.join("operator"));
+        return new CatalogAdmin(network.join("operator"), peers());
     }
 
     void start(String name) throws IOException {
@@ -132,8 +132,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     void wipe(String name) throws IOException {
-        if (Files.exists(folder(name))) {
-            MoreFiles.deleteRecursively(folder(name), RecursiveDeleteOption.ALLOW_INSECURE);
+        delete(folder(name));
+    }
+
+    static void delete(Path tree) throws IOException {
+        if (Files.exists(tree)) {
+            MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -46,6 +47,13 @@ class TortureTest {
                 group.network.heal();
                 startAll(group);
                 group.awaitAllCaughtUp();
+                for (String name : group.names) {
+                    Path aside = new CatalogFolder(group.folder(name)).asideFolder();
+                    assertThat(badDisks.contains(name) || !Files.exists(aside))
+                            .as("%s kept its sound copy", name)
+                            .isTrue();
+                    TestGroup.delete(aside);
+                }
                 history.check(TestGroup.await(() -> group.member(group.leader()).lead()));
             }
         }

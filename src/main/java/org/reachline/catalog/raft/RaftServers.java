@@ -13,7 +13,6 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
@@ -53,13 +52,10 @@ final class RaftServers {
     }
 
     /** Starts a server, or closes it and throws. */
-    static void start(RaftServer.Division division, Copy copy, Position snapshot) throws IOException {
+    static void start(RaftServer.Division division, Copy copy) throws IOException {
         try {
             division.getRaftServer().start();
-            RaftLog log = division.getRaftLog();
-            TermIndex last = log.getLastEntryTermIndex();
-            checkState(
-                    log.getStartIndex() <= snapshot.index() + 1, "entries before %s are missing", log.getStartIndex());
+            TermIndex last = division.getRaftLog().getLastEntryTermIndex();
             checkState(
                     last == null || last.getTerm() <= division.getInfo().getCurrentTerm(), "the stored term is wrong");
         } catch (IOException | RuntimeException e) {

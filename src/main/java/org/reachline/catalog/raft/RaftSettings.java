@@ -15,8 +15,9 @@ final class RaftSettings {
     /** Is more than Ratis allocates on disk at once. */
     static final int DISK_HEADROOM_BYTES = 4 << 20;
 
+    static final int MESSAGE_BYTES = 2 * LogPart.MAX_BYTES;
+
     private static final SizeInBytes MEBIBYTE = SizeInBytes.valueOf(1 << 20);
-    private static final int MESSAGE_BYTES = 2 * LogPart.MAX_BYTES;
     private static final int ENTRIES_KEPT_FOR_LAGGARDS = 16;
     private static final int SEGMENTS_PER_SNAPSHOT = 4;
 

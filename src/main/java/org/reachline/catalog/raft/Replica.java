@@ -62,7 +62,7 @@ public final class Replica implements AutoCloseable {
         division = server.getDivision(RaftTypes.groupId(generation));
         gate = new RaftGate(guard, division, machine, this);
         client = new RaftClient(server, RaftTypes.groupId(generation));
-        RaftServers.start(division, copy, machine.snapshotPosition());
+        RaftServers.start(division, copy);
     }
 
     public Guard guard() {

@@ -84,6 +84,7 @@ final class TableMachine extends BaseStateMachine {
         for (Path folder = current; folder.startsWith(copy.folder()); folder = requireNonNull(folder.getParent())) {
             DurableFiles.sync(folder);
         }
+        LogInspection.run(storage, snapshots.position().index());
         long seededTerm = snapshots.position().term();
         if (storage.getMetadataFile().getMetadata().getTerm() < seededTerm) {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(seededTerm, null));

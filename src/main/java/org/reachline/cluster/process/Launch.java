@@ -3,8 +3,6 @@ package org.reachline.cluster.process;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,9 +44,7 @@ final class Launch {
         List<Peer> unready = new ArrayList<>(nodes);
         unready.sort(Comparator.comparing(node -> !cluster.catalog().contains(node)));
         int atOnce = cluster.catalog().size() + Runtime.getRuntime().availableProcessors();
-        Peer outsider = new Peer("cluster-up", Layout.HOST, 0, "");
-        try (NettyTransport transport = new NettyTransport(
-                outsider, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), cluster.credentials())) {
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             Stopwatch sinceProgress = Stopwatch.createStarted();
             while (!unready.isEmpty()) {
                 Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();

@@ -1,0 +1,127 @@
+package org.reachline.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.CatalogAdmin;
+import org.reachline.catalog.Recovery;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.report.Printable;
+import org.reachline.transport.NettyTransport;
+import org.reachline.transport.Peer;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "catalog", description = "Change which nodes keep the jobs and results (replace, add, recover).")
+final class CatalogCommand {
+    @Spec
+    private CommandSpec spec;
+
+    private interface Change {
+        List<Peer> apply(CatalogAdmin admin) throws IOException, InterruptedException;
+    }
+
+    @Command(name = "replace", description = "Make a running node a member in place of another. Nothing is lost.")
+    void replace(
+            @Mixin Connection connection,
+            @Parameters(index = "0", paramLabel = "MEMBER", description = "The member that leaves, dead or alive.")
+                    String former,
+            @Parameters(index = "1", paramLabel = "NODE", description = "A node's name, as status shows it.")
+                    String successor)
+            throws IOException, InterruptedException {
+        Peer node = runningNode(connection, successor);
+        change(connection, admin -> admin.replace(former, node));
+    }
+
+    @Command(name = "add", description = "Make a running node one more member.")
+    void add(
+            @Mixin Connection connection,
+            @Parameters(paramLabel = "NODE", description = "A node's name, as status shows it.") String name)
+            throws IOException, InterruptedException {
+        Peer node = runningNode(connection, name);
+        change(connection, admin -> admin.add(node));
+    }
+
+    @Command(
+            name = "recover",
+            description = {
+                "Restart a catalog that has no leader because members are gone for good, from the best copy that is left.",
+                "Whatever only the missing members held is lost. Start every member that you can first."
+            })
+    void recover(
+            @Mixin Connection connection,
+            @Parameters(
+                            arity = "0..*",
+                            paramLabel = "NAME=HOST:PORT",
+                            description = "Running nodes to make members too.")
+                    @Nullable
+                    List<String> additions)
+            throws IOException, InterruptedException {
+        List<Peer> nodes = Objects.requireNonNullElse(additions, List.<String>of()).stream()
+                .map(ClusterCommand::member)
+                .toList();
+        change(connection, admin -> {
+            Recovery recovery = admin.recover(nodes);
+            describe(recovery);
+            return recovery.members();
+        });
+    }
+
+    private void change(Connection connection, Change change) throws IOException, InterruptedException {
+        ClusterFile cluster = connection.read();
+        List<Peer> members;
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            members = change.apply(new CatalogAdmin(transport, cluster.catalog()));
+        }
+        out().println("The catalog's members are now " + names(members) + ".");
+        cluster.withCatalog(members).write(connection.file());
+        out().println("Updated " + connection.file() + ". Replace its other copies with it.");
+    }
+
+    private void describe(Recovery recovery) {
+        if (recovery.source().isEmpty()) {
+            out().println(
+                            "No node that answered has a copy. All jobs and results are lost, and the catalog starts empty.");
+            return;
+        }
+        String since = recovery.lastChange()
+                .map(time -> "after " + time.truncatedTo(ChronoUnit.SECONDS))
+                .orElse("at any time");
+        out().println("Kept the copy of "
+                + Printable.lines(recovery.source().get().name()) + ".");
+        if (recovery.unheard().isEmpty()) {
+            out().println("Every member showed its copy, so nothing that they still held is lost.");
+        } else {
+            out().println("May be lost: jobs and results acknowledged " + since + " that only "
+                    + names(recovery.unheard()) + " held.");
+        }
+    }
+
+    private static Peer runningNode(Connection connection, String name) throws IOException {
+        try (ClusterClient client = connection.open()) {
+            return client.status().nodes().stream()
+                    .map(ClusterStatus.NodeStatus::peer)
+                    .filter(node -> node.name().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "no running node is called " + name + "; 'status' lists them"));
+        }
+    }
+
+    private static String names(List<Peer> nodes) {
+        return Printable.lines(nodes.stream().map(Peer::name).collect(Collectors.joining(", ")));
+    }
+
+    private PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+}

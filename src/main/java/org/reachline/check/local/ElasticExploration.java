@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
@@ -117,6 +118,6 @@ final class ElasticExploration implements Exploration {
     private static Outcome withoutResumption(Outcome answer) {
         Work work = answer.work();
         Work own = work.plus(new Work(work.resumedStates(), 0, 0, 0, -work.resumedStates(), 0));
-        return new Outcome(answer.complete(), answer.shares(), answer.witnesses(), own);
+        return Answer.withWork(answer, own);
     }
 }

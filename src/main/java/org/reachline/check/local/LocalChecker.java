@@ -18,6 +18,7 @@ import org.reachline.check.Job;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ModelReader;
@@ -51,7 +52,7 @@ public final class LocalChecker implements AutoCloseable {
 
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = new MemoryPool(memoryBytes);
-        planner = new Planner(store, memory, threads);
+        planner = new Planner(store, memory, Savings.forCommand(threads));
         explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new CanonicalTasks(store));
         runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);

@@ -19,7 +19,7 @@ final class LocalRun implements TaskRun {
     boolean parked;
 
     /** It ran out of memory beside others, and starts again only when it has the machine to itself. */
-    boolean solitary;
+    volatile boolean solitary;
 
     /** Its present attempt has been told to stop, and it will be queued again. */
     boolean yielding;

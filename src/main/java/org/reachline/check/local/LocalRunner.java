@@ -119,6 +119,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
 
     private void admit() {
         boolean reserved = running.stream().anyMatch(run -> run.solitary);
+        oneTaskLeft = running.size() + needed.size() + speculative.size() + solitary.size() == 1;
         while (!reserved && running.size() < threads && !needed.isEmpty()) {
             launch(needed.removeFirst());
         }
@@ -136,8 +137,6 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
                 .filter(run -> !run.confirmed && !run.yielding)
                 .limit(Math.max(0, excess))
                 .forEach(this::preempt);
-        oneTaskLeft = running.stream().anyMatch(run -> run.solitary)
-                || (running.size() == 1 && needed.isEmpty() && speculative.isEmpty());
     }
 
     private void launch(LocalRun run) {
@@ -153,7 +152,8 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     }
 
     private int threadsFor(LocalRun run) {
-        return run.exploration == null && oneTaskLeft && !moreJobsComing.getAsBoolean() ? threads : run.threads();
+        boolean alone = run.solitary || (oneTaskLeft && !moreJobsComing.getAsBoolean());
+        return run.exploration == null && alone ? threads : run.threads();
     }
 
     private void ended(LocalRun run, Answer answer, @Nullable Throwable failure) {

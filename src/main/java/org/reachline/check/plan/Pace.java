@@ -13,7 +13,14 @@ import java.util.concurrent.TimeUnit;
  * unless a similar task has shown that to be in vain.
  */
 final class Pace {
-    static final long HEAD_START_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Up to this much of a head start may leave all other threads idle. */
+    static final long FREE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+    /** Tasks of several modules nearly always compose, but may show few of their states until the end. */
+    private static final long MODULAR_HEAD_START_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long FLAT_HEAD_START_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long OUTCLASSED_HEAD_START_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** About the least that a thread takes to explore a state. */
     private static final double NANOS_PER_STATE = 150;
@@ -25,6 +32,7 @@ final class Pace {
     private static final double MAX_ALONE_NANOS = 30e9;
 
     private final Savings savings;
+    private final long headStartNanos;
     private final boolean outclassedBefore;
 
     /** Twice the time in which a similar task was composed. */
@@ -35,8 +43,9 @@ final class Pace {
     private double exploredNanos;
     private long expectedNanos;
 
-    Pace(Savings savings, Optional<Forecast> forecast) {
+    Pace(Savings savings, Optional<Forecast> forecast, boolean modular) {
         this.savings = savings;
+        headStartNanos = modular ? MODULAR_HEAD_START_NANOS : FLAT_HEAD_START_NANOS;
         outclassedBefore = forecast.filter(Forecast::outclassed).isPresent();
         trustedNanos = forecast.filter(Forecast::composed)
                 .map(past -> TimeUnit.MILLISECONDS.toNanos(2 * past.millis()))
@@ -46,7 +55,7 @@ final class Pace {
     void composed(long nanos, long statesKnown) {
         composedNanos += nanos;
         expectedNanos = Math.max(expectedNanos, explorationNanos(statesKnown));
-        long limit = outclassedBefore ? HEAD_START_NANOS / 8 : Math.max(HEAD_START_NANOS, expectedNanos);
+        long limit = outclassedBefore ? OUTCLASSED_HEAD_START_NANOS : Math.max(headStartNanos, expectedNanos);
         drawnNanos += savings.withdraw(Math.min(composedNanos + INSTALMENT_NANOS, limit) - drawnNanos);
     }
 
@@ -56,8 +65,8 @@ final class Pace {
 
     /** Whether an exploration on this many threads may still be put off. */
     boolean mayComposeAlone(int threads) {
-        double headStart = Math.min((double) drawnNanos, (double) HEAD_START_NANOS);
-        double earned = headStart + (drawnNanos - headStart + SHARE * expectedNanos) / threads;
+        long free = Math.min(drawnNanos, Math.min(headStartNanos, FREE_NANOS));
+        double earned = free + (drawnNanos - free + SHARE * expectedNanos) / threads;
         return composedNanos <= Math.max((double) trustedNanos, Math.min(earned, MAX_ALONE_NANOS));
     }
 

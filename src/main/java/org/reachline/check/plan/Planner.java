@@ -42,11 +42,10 @@ public final class Planner implements AutoCloseable {
     private final ExecutorService planners = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
 
-    /** Makes the planner of a process that works on this many threads. */
-    public Planner(Store store, MemoryPool memory, int threads) {
+    public Planner(Store store, MemoryPool memory, Savings savings) {
         results = new StoredResults(store);
         composer = new Composer(store, memory);
-        savings = new Savings(threads);
+        this.savings = savings;
     }
 
     /** Whether these options let a task take the result of an identical one. A forced method is always run. */
@@ -108,7 +107,7 @@ public final class Planner implements AutoCloseable {
 
     private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        Pace pace = new Pace(savings, results.forecast(task));
+        Pace pace = new Pace(savings, results.forecast(task), TaskShape.isModular(task));
         Answer answer = new Race(run, threads, pace, options.maxStates()).decide(budget -> compose(task, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {

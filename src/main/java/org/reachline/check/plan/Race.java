@@ -1,15 +1,23 @@
 package org.reachline.check.plan;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.Source;
 import org.reachline.compose.Budget;
+import org.reachline.compose.ComponentUse;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
+import org.reachline.task.Work;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -25,6 +33,8 @@ final class Race implements Budget {
     private final PlannedRun run;
     private final IntSupplier threads;
     private final Pace pace;
+    private final WorkClock workClock = new WorkClock();
+    private final List<ComponentUse> components = new ArrayList<>();
     private final long startNanos = System.nanoTime();
     private final long maxStates;
     private long polledNanos = startNanos;
@@ -41,26 +51,24 @@ final class Race implements Budget {
         try {
             return compose.apply(this);
         } catch (NoVerdictException lost) {
-            return run.awaitExploration();
+            return explored();
         } catch (RuntimeException | VirtualMachineError fault) {
             LoggerFactory.getLogger(Race.class).warn("Composition failed, so the task is explored", fault);
-            return run.awaitExploration();
+            return explored();
         }
     }
 
     @Override
     public void poll(long statesKnown) {
         run.throwIfCancelled();
-        pace.composed(advanceClock(), Math.min(statesKnown, maxStates));
+        advanceClock();
+        pace.composed(workClock.lap(), Math.min(statesKnown, maxStates));
         if (!run.exploring() && pace.mayComposeAlone(threads.getAsInt())) {
             return;
         }
         CompletableFuture<Outcome> exploration = run.explore().outcome();
         while (!exploration.isDone() && !pace.mayCompose()) {
-            exploration
-                    .handle((_, _) -> true)
-                    .completeOnTimeout(false, PAUSE_MILLIS, TimeUnit.MILLISECONDS)
-                    .join();
+            pause(exploration);
             advanceClock();
             run.throwIfCancelled();
         }
@@ -69,13 +77,36 @@ final class Race implements Budget {
         }
     }
 
-    private long advanceClock() {
+    @Override
+    public void used(ComponentUse use) {
+        components.add(use);
+    }
+
+    /** The spaces that the losing composition got to were still built or reused, and tell which modules changed. */
+    private Answer explored() {
+        Outcome outcome = run.awaitExploration().outcome();
+        long built = components.stream().filter(ComponentUse::built).count();
+        Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
+        return new Answer(Answer.withWork(outcome, work), Source.EXPLORED, List.copyOf(components));
+    }
+
+    private static void pause(CompletableFuture<Outcome> exploration) {
+        try {
+            exploration.get(PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException | ExecutionException runningOrFailed) {
+            // The caller looks at the exploration next.
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw Failures.cancelled();
+        }
+    }
+
+    private void advanceClock() {
         long elapsed = System.nanoTime() - polledNanos;
         polledNanos += elapsed;
         if (run.exploring() && lastChanceNanos == 0) {
             pace.explored(elapsed, threads.getAsInt());
         }
-        return elapsed;
     }
 
     private boolean hasLastChance() {

@@ -7,10 +7,19 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.task.Task;
 
-/** A hash that similar tasks share. It survives new transitions, rewiring and all but drastic edits of timing. */
+/** What similar tasks have in common. */
 final class TaskShape {
     private TaskShape() {}
 
+    /** Whether the task's places are spread over several instances. */
+    static boolean isModular(Task task) {
+        return task.model().configurations().stream()
+                .map(Configuration::instances)
+                .anyMatch(instances -> instances.size() > 1
+                        || instances.stream().anyMatch(only -> !only.children().isEmpty()));
+    }
+
+    /** Returns a hash that survives new transitions, rewiring and all but drastic edits of timing. */
     static long of(Task task) {
         long hash = 0;
         for (Configuration configuration : task.model().configurations()) {

@@ -10,6 +10,7 @@ import org.reachline.check.CanonicalTasks;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
@@ -47,7 +48,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         memory = new MemoryPool(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
-        planner = new Planner(store, memory, threads);
+        planner = new Planner(store, memory, Savings.forNode());
         explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new CanonicalTasks(store));
         drivers = threads("job-", threads);
     }

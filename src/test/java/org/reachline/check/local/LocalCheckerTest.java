@@ -16,10 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Expectations;
 import org.reachline.check.Job;
 import org.reachline.check.JobWork;
 import org.reachline.check.Result;
+import org.reachline.check.Reuse;
 import org.reachline.check.Source;
 import org.reachline.check.Status;
 import org.reachline.language.ModelReader;
@@ -112,6 +114,22 @@ final class LocalCheckerTest {
             JobWork work = checkAlone(Models.PUSHER, forced);
             assertThat(work.configurationsReused()).isZero();
             assertThat(work.exploredStates()).isEqualTo(8);
+        }
+    }
+
+    @Test
+    void anEditRebuildsOnlyTheChangedModuleAndSaysWhich() {
+        CheckOptions compose = options(true, Method.COMPOSE);
+        checkAlone(Models.PUSHER, compose);
+        try (LocalChecker checker = new LocalChecker(data, 2, MEMORY_BYTES)) {
+            String edited = Models.PUSHER.replace("Cylinder(5)", "Cylinder(6)");
+            Result.Complete result = Expectations.assertRight(
+                    start(checker, edited, compose).result().join(), Models.parse(edited));
+            assertThat(result.configurations())
+                    .extracting(ConfigurationResult::reuse)
+                    .containsExactly(
+                            new Reuse(Source.COMPOSED, List.of("ctl", "cyl"), List.of(), List.of()),
+                            new Reuse(Source.COMPOSED, List.of("ctl"), List.of("cyl"), List.of("Cylinder")));
         }
     }
 

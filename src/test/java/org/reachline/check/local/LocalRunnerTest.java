@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.TaskRun;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.Savings;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
@@ -95,7 +96,8 @@ final class LocalRunnerTest {
             attempts.get(task[0]).add(exploration);
             return exploration;
         };
-        return new LocalRunner(new Planner(Store.NONE, new MemoryPool(0), threads), engine, threads, () -> true);
+        return new LocalRunner(
+                new Planner(Store.NONE, new MemoryPool(0), Savings.forCommand(threads)), engine, threads, () -> true);
     }
 
     private static TaskRun startNeeded(LocalRunner runner, int task) {

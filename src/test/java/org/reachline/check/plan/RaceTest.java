@@ -10,6 +10,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.Source;
 import org.reachline.compose.Budget;
+import org.reachline.compose.ComponentUse;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
@@ -22,7 +23,7 @@ final class RaceTest {
 
     private final FakeExploration exploration = new FakeExploration(1);
     private final PlannedRun run = new PlannedRun(() -> exploration);
-    private final Race race = new Race(run, () -> 1, new Pace(new Savings(0), Optional.empty()), Long.MAX_VALUE);
+    private final Race race = new Race(run, () -> 1, new Pace(new Savings(0), Optional.empty(), true), Long.MAX_VALUE);
 
     @Test
     void aCompositionThatIsFarAheadAnswersWithNoExploration() {
@@ -34,7 +35,16 @@ final class RaceTest {
     @Test
     void anExplorationThatAnswersEndsTheComposition() {
         exploration.outcome().complete(OUTCOME);
-        assertThat(race.decide(budget -> pollThenAnswer(budget, 0)).source()).isEqualTo(Source.EXPLORED);
+        ComponentUse space = new ComponentUse(0, "cyl", true);
+
+        Answer answer = race.decide(budget -> {
+            budget.used(space);
+            return pollThenAnswer(budget, 0);
+        });
+
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        assertThat(answer.components()).containsExactly(space);
+        assertThat(answer.outcome().work().componentsBuilt()).isEqualTo(1);
     }
 
     @Test

@@ -1,0 +1,33 @@
+package org.reachline.check.plan;
+
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures the processor time of the thread that uses it, so that a busy machine or a slow store does not count against
+ * a composition. It goes by wall time at first, because loading the processor clock takes longer than a small task.
+ */
+final class WorkClock {
+    private static final long WALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final long startNanos = System.nanoTime();
+    private long lastNanos = startNanos;
+    private boolean processorTime;
+
+    /** Returns the time worked since the last call. */
+    long lap() {
+        long now = processorTime ? processorNanos() : System.nanoTime();
+        long lap = now - lastNanos;
+        lastNanos = now;
+        if (!processorTime && now - startNanos > WALL_NANOS) {
+            processorTime = true;
+            lastNanos = processorNanos();
+            return Math.min(lap, WALL_NANOS);
+        }
+        return lap;
+    }
+
+    private static long processorNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+}

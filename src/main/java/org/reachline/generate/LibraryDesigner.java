@@ -69,7 +69,7 @@ final class LibraryDesigner {
         }
         Set<Option> options = EnumSet.noneOf(Option.class);
         for (Option option : List.of(Option.SHORTCUT, Option.RECOVERY)) {
-            if (random.nextInt(5) < 2) {
+            if (random.nextBoolean()) {
                 options.add(option);
             }
         }

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.reachline.generate.plant.GrowthModel;
 import org.reachline.generate.plant.Line;
 import org.reachline.generate.plant.Plant;
 import org.reachline.generate.text.ModelFiles;
@@ -40,7 +39,7 @@ final class NightWriter {
     private final Random random;
     private final Draft yesterday;
     private final Editor editor;
-    private final Novelty novelty;
+    private final NightLedger ledger;
     private final double sizeLimit;
     private final Map<Integer, Draft> lastByOwner = new HashMap<>();
 
@@ -51,8 +50,8 @@ final class NightWriter {
         Plant plant = new PlantDesigner((double) largest, random).design();
         yesterday = new Draft(Manifest.YESTERDAY, plant, "", null);
         editor = new Editor(plant, random);
-        novelty = new Novelty(plant);
-        sizeLimit = MOST_GROWTH * largestOf(plant);
+        ledger = new NightLedger(plant);
+        sizeLimit = MOST_GROWTH * ledger.largestOf(plant);
     }
 
     Manifest write(int count, Path night) throws IOException {
@@ -65,7 +64,7 @@ final class NightWriter {
             Plant plant = edit.result();
             String folder = String.format(Locale.ROOT, "r%03d", number);
             lastByOwner.put(owner, new Draft(folder, plant, edit.subject(), step.parent()));
-            novelty.add(plant);
+            ledger.add(plant);
             ModelFiles.ofPlant(plant).writeTo(night.resolve(folder));
             revisions.add(new Manifest.Revision(
                     folder,
@@ -74,15 +73,15 @@ final class NightWriter {
                     edit.kind(),
                     edit.subject(),
                     edit.description(),
-                    entries(plant, line -> novelty.isChanged(line, plant))));
+                    entries(plant, line -> ledger.isChanged(line, plant))));
         }
         Manifest manifest = new Manifest(
-                Manifest.VERSION, seed, largest, novelty.totals(), entries(yesterday.plant(), _ -> true), revisions);
+                Manifest.VERSION, seed, largest, ledger.totals(), entries(yesterday.plant(), _ -> true), revisions);
         manifest.write(night);
         return manifest;
     }
 
-    /** Ends because some edit is always possible: a fresh rename of yesterday's model, if nothing else. */
+    /** The loop ends because yesterday's model can always be given a rename. */
     private Step nextStep(Draft last) {
         EditKind kind = EditKind.draw(random);
         Draft beforeLast = last.parent();
@@ -93,19 +92,12 @@ final class NightWriter {
             Draft parent = random.nextBoolean() ? last : yesterday;
             boolean anyShare = draws >= CHOOSY_DRAWS;
             Optional<Edit> edit = editor.draw(draws < DRAWS_OF_ONE_KIND ? kind : EditKind.draw(random), parent.plant())
-                    .filter(drawn -> largestOf(drawn.result()) <= sizeLimit)
-                    .filter(drawn -> anyShare || kind == EditKind.RENAME || novelty.suits(drawn.result()));
+                    .filter(drawn -> ledger.largestOf(drawn.result()) <= sizeLimit)
+                    .filter(drawn -> anyShare || kind == EditKind.RENAME || ledger.suits(drawn.result()));
             if (edit.isPresent()) {
                 return new Step(parent, edit.get());
             }
         }
-    }
-
-    private static double largestOf(Plant plant) {
-        return plant.lines().stream()
-                .mapToDouble(line -> GrowthModel.states(line, plant.library()).getMax())
-                .max()
-                .orElseThrow();
     }
 
     private static List<Manifest.Entry> entries(Plant plant, Predicate<Line> wanted) {

@@ -14,14 +14,14 @@ import org.reachline.generate.plant.Pace;
 import org.reachline.generate.plant.Plant;
 
 /**
- * Designs yesterday's model: 40 configurations with heavy-tailed sizes. In each class three lines hold nearly all of
+ * Designs yesterday's model: 40 configurations with heavy-tailed sizes. In each class two lines hold nearly all of
  * its share of the states, and every other line is a cycle of two to five modes.
  */
 final class PlantDesigner {
     /** A night of 300 revisions with a largest configuration of 2e9 states has 2e12 in all. */
     private static final double TOTAL_PER_LARGEST = 2e12 / 300 / 2e9;
     /** What each of a class's large lines takes of the states that the ones before it left. */
-    private static final List<Double> LARGE_LINE_SHARES = List.of(0.65, 0.7, 0.95);
+    private static final List<Double> LARGE_LINE_SHARES = List.of(0.65, 0.95);
 
     private static final List<String> PRODUCTS = List.of(
             "Gearbox",
@@ -91,7 +91,7 @@ final class PlantDesigner {
                     1,
                     rank < LARGE_LINE_SHARES.size()
                             ? statesLeft * LARGE_LINE_SHARES.get(rank)
-                            : largest * StrictMath.pow(10, random.nextDouble(-5.5, -2)));
+                            : largest * StrictMath.pow(10, random.nextDouble(-5.5, -1.4)));
             Line line = holdsLargest ? designer.withLargest(brief, largest, total) : designer.withTotal(brief, total);
             lines.add(line);
             statesLeft -= GrowthModel.states(line, library).getSum();
@@ -101,7 +101,7 @@ final class PlantDesigner {
     }
 
     private LineBrief brief(LineClass lineClass, int rank, int modes) {
-        boolean untimed = lineClass != LineClass.SLOW && rank >= LARGE_LINE_SHARES.size() && rank % 3 == 0;
+        boolean untimed = lineClass != LineClass.SLOW && rank % 4 == 3;
         int turn = firstTurn + rank;
         return new LineBrief(
                 names.remove(), untimed ? Pace.UNTIMED : lineClass.pace(turn), lineClass.layout(turn), modes);

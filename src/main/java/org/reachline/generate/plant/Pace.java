@@ -30,7 +30,7 @@ public enum Pace {
     public Timer drawTimer(Random random) {
         return switch (this) {
             case UNTIMED -> Timer.NONE;
-            case SHORT -> new Timer(random.nextInt(5) / 2, random.nextInt(2));
+            case SHORT -> new Timer(random.nextInt(5) / 2, random.nextInt(5) < 3 ? 1 : 0);
             case LONG -> new Timer(random.nextInt(5, 21), 0);
             case WINDOWS -> new Timer(random.nextInt(1, 5), random.nextInt(2, 6));
         };

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,9 +61,13 @@ public record ModelFiles(SortedMap<String, String> texts) {
     }
 
     public void writeTo(Path folder) throws IOException {
+        Set<Path> made = new HashSet<>();
         for (Map.Entry<String, String> entry : texts.entrySet()) {
             Path file = folder.resolve(entry.getKey());
-            Files.createDirectories(requireNonNull(file.getParent()));
+            Path parent = requireNonNull(file.getParent());
+            if (made.add(parent)) {
+                Files.createDirectories(parent);
+            }
             Files.writeString(file, entry.getValue());
         }
     }

@@ -1,7 +1,10 @@
 package org.reachline.generate;
 
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.reachline.generate.plant.Equipment;
 import org.reachline.generate.plant.GrowthModel;
@@ -12,7 +15,7 @@ import org.reachline.generate.plant.Plant;
  * Keeps the night's books: how many of its estimated states lie in lines that differ from yesterday's, and how many in
  * lines that no earlier revision had either. The modes of a line feed each other states, so they change together.
  */
-final class Novelty {
+final class NightLedger {
     private static final double LEAST_NEW_SHARE = 0.32;
     private static final double MOST_CHANGED_SHARE = 0.44;
 
@@ -25,15 +28,24 @@ final class Novelty {
 
     private final Set<Meaning> yesterday = new HashSet<>();
     private final Set<Meaning> seen = new HashSet<>();
+    private final Map<Meaning, DoubleSummaryStatistics> estimates = new HashMap<>();
     private Manifest.Totals totals = new Manifest.Totals(0, 0, 0);
 
-    Novelty(Plant plant) {
+    NightLedger(Plant plant) {
         plant.lines().forEach(line -> yesterday.add(new Meaning(line, plant)));
         seen.addAll(yesterday);
     }
 
     Manifest.Totals totals() {
         return totals;
+    }
+
+    /** Returns the estimated states of the revision's largest configuration. */
+    double largestOf(Plant plant) {
+        return plant.lines().stream()
+                .mapToDouble(line -> sizes(new Meaning(line, plant), plant).getMax())
+                .max()
+                .orElseThrow();
     }
 
     boolean isChanged(Line line, Plant plant) {
@@ -57,12 +69,16 @@ final class Novelty {
     private Manifest.Totals measure(Plant plant) {
         Manifest.Totals sum = new Manifest.Totals(0, 0, 0);
         for (Line line : plant.lines()) {
-            long states = Math.round(GrowthModel.states(line, plant.library()).getSum());
             Meaning meaning = new Meaning(line, plant);
+            long states = Math.round(sizes(meaning, plant).getSum());
             sum = sum.plus(new Manifest.Totals(
                     states, yesterday.contains(meaning) ? 0 : states, seen.contains(meaning) ? 0 : states));
         }
         return sum;
+    }
+
+    private DoubleSummaryStatistics sizes(Meaning meaning, Plant plant) {
+        return estimates.computeIfAbsent(meaning, _ -> GrowthModel.states(meaning.line(), plant.library()));
     }
 
     private static double lackOfNew(Manifest.Totals totals) {

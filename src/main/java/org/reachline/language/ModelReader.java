@@ -10,6 +10,7 @@ import org.reachline.language.pnml.PnmlReader;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.text.ModelBuilder;
 import org.reachline.language.text.OpenInput;
+import org.reachline.model.Location;
 import org.reachline.model.Model;
 
 /**
@@ -36,6 +37,9 @@ public final class ModelReader {
                 sources.main());
         SourceFile main = find(sources, sources.main())
                 .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
+        if (main.length(1) == 0) {
+            throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
+        }
         return main.isXml() ? new ParsedModel(readPnml(main), List.of()) : readText(sources, main);
     }
 

@@ -1,20 +1,21 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.google.common.base.Splitter;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 
 /** Holds the examples, and the pages that quote them, to what the product does. */
 class ExamplesTest {
@@ -23,10 +24,16 @@ class ExamplesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "pusher.tnces, 1, 8, 9", "mutex.pnml, 0, 2, 2", "cell/eager.tnces, 1, 9, 11", "cell/patient.tnces, 0, 7, 9", "cell/worn.tnces, 0, 22, 53"
+        "pusher.tnces, 1, 8, 9",
+        "mutex.pnml, 0, 2, 2",
+        "cell/eager.tnces, 1, 9, 11",
+        "cell/patient.tnces, 0, 7, 9",
+        "cell/worn.tnces, 0, 22, 53"
     })
     void eachExampleHasItsAnswer(String example, int exitCode, int states, int edges) {
-        assertThat(Run.of("check", "examples/" + example, "--data", folder).expect(exitCode).out())
+        assertThat(Run.of("check", "examples/" + example, "--data", folder)
+                        .expect(exitCode)
+                        .out())
                 .contains(states + " states, " + edges + " edges");
     }
 
@@ -45,19 +52,23 @@ class ExamplesTest {
     /** In a transcript, "..." stands for any output. */
     @Test
     void theTutorialsCommandsPrintWhatItShows() throws IOException {
-        List<String> transcripts = Splitter.on("$ ./reachline ").omitEmptyStrings().splitToList(String.join("", blocks("tutorial.md", "console")));
+        List<String> transcripts = Splitter.on("$ ./reachline ")
+                .omitEmptyStrings()
+                .splitToList(String.join("", blocks("tutorial.md", "console")));
         assertThat(transcripts).isNotEmpty();
         for (String transcript : transcripts) {
             String command = transcript.lines().findFirst().orElseThrow();
             List<String> arguments = new ArrayList<>(Splitter.on(' ').splitToList(command));
-            arguments.replaceAll(word -> word.startsWith("traces") ? folder.resolve(word).toString() : word);
+            arguments.replaceAll(
+                    word -> word.startsWith("traces") ? folder.resolve(word).toString() : word);
             if (arguments.getFirst().equals("check")) {
                 arguments.addAll(List.of("--data", folder.resolve("data").toString()));
             }
             Run run = Run.of(arguments.toArray());
             assertThat(run.exitCode()).as("%s", run).isLessThan(2);
             String shown = transcript.substring(command.length());
-            assertThat(run.out()).containsSubsequence(Splitter.on("...").trimResults().splitToList(shown));
+            assertThat(run.out())
+                    .containsSubsequence(Splitter.on("...").trimResults().splitToList(shown));
         }
     }
 

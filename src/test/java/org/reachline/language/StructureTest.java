@@ -97,7 +97,8 @@ class StructureTest {
     @Test
     void aModelNeedsAConfigurationToStartIn() {
         assertThatThrownBy(() -> Models.parse("")).hasMessage("main.tnces:1:1: the file is empty");
-        assertThatThrownBy(() -> Models.parse("module M { }")).hasMessage("main.tnces:1:1: the model has no configuration");
+        assertThatThrownBy(() -> Models.parse("module M { }"))
+                .hasMessage("main.tnces:1:1: the model has no configuration");
         assertThatThrownBy(() -> Models.parse("configuration A { } configuration B { }"))
                 .hasMessageContaining("'initial A'");
     }

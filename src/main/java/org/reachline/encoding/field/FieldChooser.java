@@ -15,9 +15,6 @@ final class FieldChooser {
     /** Tables over the sources of an implied place stay small. */
     static final int MAX_SOURCE_WIDTH = 12;
 
-    /** A proven bound is used if it costs no more bits than these over the guess. */
-    private static final int PROOF_WORTH_BITS = 1;
-
     private final Structure structure;
     private final Basis basis;
     private final int[] guessedWidths;
@@ -53,9 +50,10 @@ final class FieldChooser {
         return fields;
     }
 
-    private Field count(int place) {
+    /** A proven bound is used unless it is far looser than the guess. */
+private Field count(int place) {
         int provenWidth = Frame.bitsFor(structure.bound(place));
-        boolean proven = provenWidth <= Math.min(guessedWidths[place] + PROOF_WORTH_BITS, Field.Count.MAX_WIDTH);
+        boolean proven = provenWidth <= Math.min(2 * guessedWidths[place] + 1, Field.Count.MAX_WIDTH);
         return new Field.Count(place, proven ? provenWidth : guessedWidths[place], proven);
     }
 

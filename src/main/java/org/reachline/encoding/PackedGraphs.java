@@ -1,5 +1,6 @@
 package org.reachline.encoding;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,6 @@ import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
 import org.reachline.model.State;
-import org.reachline.space.Spaces;
 import org.reachline.store.Store;
 import org.reachline.task.Task;
 
@@ -26,72 +26,99 @@ public final class PackedGraphs implements StateGraphs {
     private static final long SHORT_ROAM_WORK = 500_000;
     private static final long LONG_ROAM_WORK = 20_000_000;
 
+    /** Listing one local state for a table takes about as long as this much probing. */
+    private static final long WORK_PER_LOCAL_STATE = 300;
+
+    /** A census keeps its states, so its work bounds its memory. */
+    private static final long MAX_CENSUS_WORK = 5_000_000;
+
+    private final TimeScale scale;
     private final Nets nets;
     private final FieldGraphs fields;
     private final PartGraphs parts;
 
-    /** A graph that fits every reachable state, whatever the widths. */
-    private volatile @Nullable StateGraph complete;
+    /** The latest tables, since the node that chooses an encoding also opens it. */
+    private volatile @Nullable Tabled latest;
+
+    private record Tabled(int[][] widths, Optional<PartGraphs.Found> found) {}
 
     public PackedGraphs(Task task, Store store) {
-        nets = new Nets(task);
+        scale = new TimeScale(task);
+        nets = new Nets(scale.coarseTask());
         fields = new FieldGraphs(nets);
-        parts = new PartGraphs(nets, new Spaces(store));
+        parts = new PartGraphs(nets, store);
     }
 
     @Override
     public byte[] chooseEncoding() {
         List<State> entries = nets.task().entries().stream().map(nets::declared).toList();
         Probe probe = new Probe(nets);
-        if (probe.exhaust(entries, CENSUS_WORK)) {
-            return new Encoding(true, 0, Widths.exact(probe)).toBytes();
+        long censusWork = Math.min(CENSUS_WORK + WORK_PER_LOCAL_STATE * parts.leastEffort(), MAX_CENSUS_WORK);
+        if (probe.exhaust(entries, censusWork)) {
+            return new Encoding(Encoding.Kind.SIMPLE_FIELDS, 0, Widths.exact(probe)).toBytes();
         }
-        probe.roam(entries, SHORT_ROAM_WORK);
-        if (growsUnchecked(probe)) {
-            probe.roam(entries, LONG_ROAM_WORK);
+        Optional<PartGraphs.Found> tables = tables(Widths.guess(probe));
+        if (tables.isEmpty() || !tables.get().complete()) {
+            probe.roam(entries, SHORT_ROAM_WORK);
+            if (growsUnchecked(probe, tables)) {
+                probe.roam(entries, LONG_ROAM_WORK);
+            }
         }
-        return new Encoding(false, 0, Widths.guess(probe)).toBytes();
+        Encoding.Kind kind = tables.isPresent() ? Encoding.Kind.PARTS : Encoding.Kind.COMPACT_FIELDS;
+        return new Encoding(kind, 0, Widths.guess(probe)).toBytes();
     }
 
     @Override
     public byte[] widen(byte[] bytes, State source) {
         Encoding encoding = Encoding.read(bytes);
         Probe probe = new Probe(nets);
-        probe.exhaust(List.of(source), LONG_ROAM_WORK / 4);
-        probe.roam(List.of(source), LONG_ROAM_WORK);
-        return new Encoding(false, encoding.widenings() + 1, Widths.widen(encoding, probe)).toBytes();
+        List<State> starts = List.of(scale.coarse(source));
+        probe.exhaust(starts, MAX_CENSUS_WORK);
+        probe.roam(starts, LONG_ROAM_WORK);
+        return new Encoding(encoding.kind(), encoding.widenings() + 1, Widths.widen(encoding, probe)).toBytes();
     }
 
     @Override
     public StateGraph open(byte[] bytes) {
         Encoding encoding = Encoding.read(bytes);
-        if (encoding.small()) {
-            return fields.simple(encoding.widths());
-        }
-        return tabled(encoding.widths()).orElseGet(() -> fields.compact(encoding.widths()));
+        int[][] widths = encoding.widths();
+        return scale.fine(
+                switch (encoding.kind()) {
+                    case SIMPLE_FIELDS -> fields.simple(widths);
+                    case COMPACT_FIELDS -> fields.compact(widths);
+                    case PARTS -> tables(widths).map(PartGraphs.Found::graph).orElseGet(() -> fields.compact(widths));
+                });
     }
 
     /** Whether a place has gained tokens, up to several, and nothing is known to stop it. */
-    private boolean growsUnchecked(Probe probe) {
+    private boolean growsUnchecked(Probe probe, Optional<PartGraphs.Found> tables) {
         int[][] seen = probe.mostTokens();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             int[] declared = nets.declared(configuration).marking();
             for (int place = 0; place < declared.length; place++) {
                 if (seen[configuration][place] > Math.max(1, declared[place])
+                        && (tables.isEmpty()
+                                || tables.get()
+                                        .cappedPlaces()
+                                        .get(configuration)
+                                        .get(place))
                         && fields.bound(configuration, place) > Integer.MAX_VALUE) {
-                    return tabled(Widths.guess(probe)).isEmpty() || complete == null;
+                    return true;
                 }
             }
         }
         return false;
     }
 
-    private Optional<StateGraph> tabled(int[][] widths) {
-        if (complete != null || (nets.size() == 1 && nets.get(0).plain())) {
-            return Optional.ofNullable(complete);
+    private Optional<PartGraphs.Found> tables(int[][] widths) {
+        if (nets.size() == 1 && nets.get(0).plain()) {
+            return Optional.empty();
         }
-        Optional<PartGraphs.Found> found = parts.find(widths);
-        found.filter(PartGraphs.Found::complete).ifPresent(whole -> complete = whole.graph());
-        return found.map(PartGraphs.Found::graph);
+        Tabled tabled = latest;
+        if (tabled == null || !Arrays.deepEquals(tabled.widths(), widths)) {
+            tabled = new Tabled(widths, parts.find(widths));
+            latest = tabled;
+        }
+        return tabled.found();
     }
 }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.reachline.canonical.CanonicalTask;
 import org.reachline.encoding.field.FieldGraphs;
 import org.reachline.encoding.part.PartGraphs;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateGraph;
-import org.reachline.space.Spaces;
 import org.reachline.store.Store;
 import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
@@ -53,15 +53,15 @@ class RandomTasksTest {
     void componentTablesAgree() {
         int tabled = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            Task task = RandomModels.task(seed);
-            Optional<PartGraphs.Found> found =
-                    new PartGraphs(new Nets(task), new Spaces(Store.NONE)).find(widths(task, 0));
+            Task task = CanonicalTask.decode(
+                    CanonicalTask.of(RandomModels.task(seed)).bytes());
+            Optional<PartGraphs.Found> found = new PartGraphs(new Nets(task), Store.NONE).find(widths(task, 0));
             if (found.isPresent()) {
                 tabled++;
                 GraphSearch.run(task, found.get().graph(), seed).assertAgreesWithInterpreter(task, "seed " + seed);
             }
         }
-        assertThat(tabled).isGreaterThan(SEEDS / 3);
+        assertThat(tabled).isGreaterThan(SEEDS / 2);
     }
 
     @Test
@@ -69,7 +69,7 @@ class RandomTasksTest {
         for (int seed = 0; seed < SEEDS / 5; seed++) {
             Task task = seed % 2 == 0 ? RandomModels.task(seed) : RandomNets.task(seed);
             if (PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).isPresent()) {
-                byte[] narrow = new Encoding(false, 0, Widths.exact(new Probe(new Nets(task)))).toBytes();
+                byte[] narrow = new Encoding(Encoding.Kind.PARTS, 0, Widths.exact(new Probe(new Nets(task)))).toBytes();
                 GraphSearch.run(task, new PackedGraphs(task, Store.NONE), narrow)
                         .assertAgreesWithInterpreter(task, "seed " + seed);
             }

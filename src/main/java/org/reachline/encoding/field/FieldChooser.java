@@ -51,7 +51,7 @@ final class FieldChooser {
     }
 
     /** A proven bound is used unless it is far looser than the guess. */
-private Field count(int place) {
+    private Field count(int place) {
         int provenWidth = Frame.bitsFor(structure.bound(place));
         boolean proven = provenWidth <= Math.min(2 * guessedWidths[place] + 1, Field.Count.MAX_WIDTH);
         return new Field.Count(place, proven ? provenWidth : guessedWidths[place], proven);

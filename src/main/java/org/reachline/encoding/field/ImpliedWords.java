@@ -66,7 +66,7 @@ final class ImpliedWords {
 
         for (int word = 0; word < constants.length; word++) {
             long[] sums = block.column(firstWord + word);
-            Arrays.fill(sums, constants[word]);
+            Arrays.fill(sums, 0, block.size(), constants[word]);
             for (ChunkTable table : tables[word]) {
                 table.addTo(block, sums);
             }

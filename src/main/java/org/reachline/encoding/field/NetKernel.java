@@ -40,7 +40,7 @@ final class NetKernel implements Kernel {
         if (tables.looksBack()) {
             findPredecessors(block);
         }
-        Arrays.fill(block.edges(), 0);
+        Arrays.fill(block.edges(), 0, block.size(), 0);
         for (NetTables.Bank bank : tables.banks()) {
             MaskTable.intersect(bank.enabling(), bank.possible(), sources, enabled);
             long anywhere = countEdges(block);
@@ -104,12 +104,13 @@ final class NetKernel implements Kernel {
         if (tables.looksBack()) {
             MaskTable.intersect(bank.enabling(), -1, predecessors, other);
         } else {
-            Arrays.fill(other, -1);
+            Arrays.fill(other, 0, block.size(), -1);
         }
         long[] first = block.column(0);
         long[] skipped = bank.skipped();
         for (int index = 0, size = block.size(); index < size; index++) {
-            enabled[index] &= ~(skipped[(int) first[index] & (skipped.length - 1)] & other[index]);
+            long covered = skipped[(int) first[index] & (skipped.length - 1)] & other[index];
+            enabled[index] = bank.withoutTwins(enabled[index] & ~covered);
         }
     }
 

@@ -29,10 +29,24 @@ final class NetTables {
      *
      * @param possible those that no test rules out for good
      * @param moving those that change the state
+     * @param runStarts those whose effect differs from that of the rank before
      * @param room allows those whose results fit
      * @param skipped for each hint, those that it skips
      */
-    record Bank(int firstRank, long possible, long moving, MaskTable[] enabling, MaskTable[] room, long[] skipped) {}
+    record Bank(
+            int firstRank,
+            long possible,
+            long moving,
+            long runStarts,
+            MaskTable[] enabling,
+            MaskTable[] room,
+            long[] skipped) {
+        /** Keeps the lowest bit of each run of equal effects: a carry from its start passes the zeros and stops there. */
+        long withoutTwins(long mask) {
+            long runEnds = runStarts >>> 1;
+            return mask & ((~mask & ~runEnds) + runStarts);
+        }
+    }
 
     NetTables(Packing packing, int configuration, Ranking ranking) {
         this.ranking = ranking;
@@ -41,11 +55,11 @@ final class NetTables {
         words = packing.words();
         implied = new ImpliedWords(layout, words);
         int hintBits = packing.frame().hintBits();
-        looksBack = ranking.size() <= 1 << hintBits
+        looksBack = ranking.size() > 1
+                && ranking.size() <= 1 << hintBits
                 && IntStream.range(0, net.placeCount())
-                        .anyMatch(place -> layout.fieldOf(place) instanceof Field.Count count && count.width() > 1)
-                && !Boolean.getBoolean("nolook");
-        Hints hints = new Hints(net, ranking, hintBits, looksBack);
+                        .anyMatch(place -> layout.fieldOf(place) instanceof Field.Count count && count.width() > 1);
+        Hints hints = new Hints(ranking, hintBits, looksBack);
         deltas = new long[ranking.size() * words];
         banks = new Bank[ranking.maskWords()];
         Arrays.setAll(banks, word -> bank(net, word, hints));
@@ -81,10 +95,16 @@ final class NetTables {
         Demands room = new Demands(layout, implied);
         long possible = 0;
         long moving = 0;
+        long runStarts = 0;
         int firstRank = word * Long.SIZE;
         for (int rank = firstRank; rank < Math.min(firstRank + Long.SIZE, ranking.size()); rank++) {
             long bit = 1L << rank;
             possible |= net.mayPassTests(ranking.starter(rank)) ? bit : 0;
+            boolean twin = rank > firstRank
+                    && ranking.footprint(rank)
+                            .changes()
+                            .equals(ranking.footprint(rank - 1).changes());
+            runStarts |= twin ? 0 : bit;
             deltas[rank * words] = hints.of(rank);
             for (Map.Entry<Integer, Footprint.Use> entry :
                     ranking.footprint(rank).uses().entrySet()) {
@@ -100,6 +120,6 @@ final class NetTables {
                 }
             }
         }
-        return new Bank(firstRank, possible, moving, enabling.tables(), room.tables(), hints.skipped(word));
+        return new Bank(firstRank, possible, moving, runStarts, enabling.tables(), room.tables(), hints.skipped(word));
     }
 }

@@ -16,7 +16,7 @@ interface StepFilter {
     int hintFor(int sourceHint, long wait, int starter);
 
     static StepFilter of(Net net, Ranking ranking, int hintBits) {
-        Hints hints = new Hints(net, ranking, hintBits, false);
+        Hints hints = new Hints(ranking, hintBits, false);
         int[] ranks = new int[net.transitionCount()];
         for (int rank = 0; rank < ranking.size(); rank++) {
             ranks[ranking.starter(rank)] = rank;

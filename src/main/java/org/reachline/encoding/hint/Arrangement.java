@@ -38,7 +38,7 @@ final class Arrangement {
     }
 
     /** Returns the indexes of the keys, by rising key. */
-    static int[] sortedBy(double[] keys) {
+    private static int[] sortedBy(double[] keys) {
         return IntStream.range(0, keys.length)
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> keys[index]))

@@ -2,6 +2,7 @@ package org.reachline.encoding.hint;
 
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.reachline.encoding.step.Net;
@@ -77,6 +78,17 @@ public final class Footprint {
     /** Returns the use of each place that the steps touch. */
     public SortedMap<Integer, Use> uses() {
         return Collections.unmodifiableSortedMap(uses);
+    }
+
+    /** Returns the tokens that the steps add to each place that they change. It is known only where a use is exact. */
+    public Map<Integer, Long> changes() {
+        Map<Integer, Long> changes = new TreeMap<>();
+        uses.forEach((place, use) -> {
+            if (use.exact() ? use.change() != 0 : use.writes()) {
+                changes.put(place, use.change());
+            }
+        });
+        return changes;
     }
 
     private void add(int place, Use use) {

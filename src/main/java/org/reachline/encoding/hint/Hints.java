@@ -1,13 +1,10 @@
 package org.reachline.encoding.hint;
 
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
-import org.reachline.encoding.step.Net;
 import org.reachline.encoding.step.Nets;
-import org.reachline.model.Rules;
 
 /**
  * Says which steps of a state need not be emitted, given the step that first reached it. Immutable.
@@ -42,34 +39,37 @@ public final class Hints {
      *
      * @param bothEnabled whether the caller skips only steps that it found enabled in the predecessor
      */
-    public Hints(Net net, Ranking ranking, int hintBits, boolean bothEnabled) {
+    public Hints(Ranking ranking, int hintBits, boolean bothEnabled) {
         ranks = ranking.size();
-        boolean single = net.rules().firing() == Rules.Firing.SINGLE;
-        hints = single ? Math.min(ranks, 1 << hintBits) : 1;
+        hints = Math.min(ranks, 1 << hintBits);
         skipped = new long[ranking.maskWords()][1 << hintBits];
-        Map<Integer, List<User>> users = new HashMap<>();
+        Map<Integer, Map<Footprint.Use, BitSet>> users = new HashMap<>();
+        BitSet swapping = new BitSet();
         for (int rank = 0; hints > 1 && rank < ranks; rank++) {
-            int hint = of(rank);
-            if (rank > 0 && hint != of(rank - 1)) {
-                skipAllBelow(hint, rank);
+            if (rank > 0 && of(rank) != of(rank - 1)) {
+                swapping.set(0, rank);
             }
             for (Map.Entry<Integer, Footprint.Use> use :
                     ranking.footprint(rank).uses().entrySet()) {
-                List<User> lower = users.computeIfAbsent(use.getKey(), _ -> new ArrayList<>());
-                for (User user : lower) {
-                    if (!use.getValue().swapsWith(user.use(), bothEnabled)) {
-                        skipped[user.rank() / Long.SIZE][hint] &= ~(1L << user.rank());
+                Map<Footprint.Use, BitSet> lower = users.computeIfAbsent(use.getKey(), _ -> new HashMap<>());
+                lower.forEach((other, otherRanks) -> {
+                    if (!use.getValue().swapsWith(other, bothEnabled)) {
+                        swapping.andNot(otherRanks);
                     }
+                });
+                lower.computeIfAbsent(use.getValue(), _ -> new BitSet()).set(rank);
+            }
+            if (of(rank) != of(rank + 1)) {
+                long[] words = swapping.toLongArray();
+                for (int word = 0; word < words.length; word++) {
+                    skipped[word][of(rank)] = words[word];
                 }
-                lower.add(new User(rank, use.getValue()));
             }
         }
     }
 
-    private record User(int rank, Footprint.Use use) {}
-
     /**
-     * Returns the most bits, up to those that give each rank its own hint, that do not cost another word.
+     * Returns the most bits, up to those that give each rank its own hint, that do not cost another word. Concurrent steps get none.
      *
      * @param sizeWith the size of a packed state with so many bits of hint
      */
@@ -78,7 +78,7 @@ public final class Hints {
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             ranks = Math.max(ranks, nets.get(configuration).spontaneous().length);
         }
-        boolean single = nets.task().model().rules().firing() == Rules.Firing.SINGLE;
+        boolean single = !nets.get(0).concurrent();
         int wanted = single ? Math.min(MAX_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(ranks - 1)) : 0;
         int limit = Math.ceilDiv(sizeWith.applyAsInt(Math.min(wanted, FEWEST_BITS)), Long.SIZE) * Long.SIZE;
         int bits = wanted;
@@ -96,12 +96,5 @@ public final class Hints {
     /** Returns, for each hint, which of 64 ranks it skips. Callers do not change the array. */
     public long[] skipped(int maskWord) {
         return skipped[maskWord];
-    }
-
-    private void skipAllBelow(int hint, int rank) {
-        for (int word = 0; word < rank / Long.SIZE; word++) {
-            skipped[word][hint] = -1;
-        }
-        skipped[rank / Long.SIZE][hint] = (1L << rank) - 1;
     }
 }

@@ -2,12 +2,15 @@ package org.reachline.encoding.hint;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.reachline.encoding.step.Net;
 
 /**
  * An order of the units that a state is stored in, and of the spontaneous transitions, in which those that belong
- * together stand close and low ranks go with low units. Immutable; callers do not change its arrays.
+ * together stand close and low ranks go with low units. Transitions with the same effect are mostly neighbours. Immutable; callers do not change its arrays.
  */
 public final class Ranking {
     private final int[] unitOrder;
@@ -32,8 +35,21 @@ public final class Ranking {
             unitOrder[positions[unit]] = unit;
         }
         double[] centres = new double[spontaneous.length];
-        Arrays.setAll(centres, index -> centre(declared[index], place -> positions[unitOfPlace[place]]));
-        int[] order = Arrangement.sortedBy(centres);
+        int[] effects = new int[spontaneous.length];
+        for (int index = 0; index < spontaneous.length; index++) {
+            Map<Integer, Long> changes = declared[index].changes();
+            centres[index] = changes.keySet().stream()
+                    .mapToInt(place -> positions[unitOfPlace[place]])
+                    .average()
+                    .orElse(0);
+            effects[index] = List.copyOf(changes.entrySet()).hashCode();
+        }
+        int[] order = IntStream.range(0, spontaneous.length)
+                .boxed()
+                .sorted(Comparator.<Integer>comparingDouble(index -> centres[index])
+                        .thenComparingInt(index -> effects[index]))
+                .mapToInt(Integer::intValue)
+                .toArray();
         starters = Arrays.stream(order).map(index -> spontaneous[index]).toArray();
         footprints = Arrays.stream(order).mapToObj(index -> declared[index]).toArray(Footprint[]::new);
     }
@@ -67,14 +83,5 @@ public final class Ranking {
 
     public Footprint footprint(int rank) {
         return footprints[rank];
-    }
-
-    private static double centre(Footprint footprint, IntUnaryOperator position) {
-        return footprint.uses().entrySet().stream()
-                .filter(use -> use.getValue().writes()
-                        && (!use.getValue().exact() || use.getValue().change() != 0))
-                .mapToInt(use -> position.applyAsInt(use.getKey()))
-                .average()
-                .orElse(0);
     }
 }

@@ -3,11 +3,11 @@ package org.reachline.encoding.kernel;
 import org.reachline.task.NoVerdictException;
 
 /**
- * Up to 64 packed states of one configuration, with what a kernel found out about each. Each word has a column of its
- * own, so that tight loops can run down it, and a set of the states is one long. One thread uses it at a time.
+ * Some packed states of one configuration, with what a kernel found out about each. Each word has a column of its own,
+ * so that tight loops can run down it. One thread uses it at a time.
  */
 public final class Block {
-    public static final int CAPACITY = Long.SIZE;
+    public static final int CAPACITY = 256;
 
     /** The most edges that may leave one state. */
     public static final int MAX_EDGES = 1 << 24;
@@ -16,9 +16,16 @@ public final class Block {
     private final int[] origins = new int[CAPACITY];
     private final int[] edges = new int[CAPACITY];
     private final long[] horizons = new long[CAPACITY];
+    private final int limit;
     private int size;
 
     public Block(int words) {
+        this(words, CAPACITY);
+    }
+
+    /** Makes a block that is full with fewer states than it could hold. */
+    Block(int words, int limit) {
+        this.limit = limit;
         columns = new long[words][CAPACITY];
     }
 
@@ -54,7 +61,8 @@ public final class Block {
 
     /** Copies a state's words to {@code states[start]} and on. */
     public void copy(int index, long[] states, int start) {
-        for (int word = 0; word < columns.length; word++) {
+        states[start] = columns[0][index];
+        for (int word = 1; word < columns.length; word++) {
             states[start + word] = columns[word][index];
         }
     }
@@ -100,22 +108,16 @@ public final class Block {
         }
     }
 
-    /** Returns the set of all its states. The block is not empty. */
-    long all() {
-        return -1L >>> (CAPACITY - size);
+    boolean isFull() {
+        return size == limit;
     }
 
-    /** Appends the states of index {@code from} up to {@code to}. */
-    void add(long[] states, int from, int to) {
-        int words = columns.length;
-        for (int word = 0; word < words; word++) {
-            long[] column = columns[word];
-            for (int index = from; index < to; index++) {
-                column[size + index - from] = states[index * words + word];
-            }
+    /** Appends the state of an index in an array. */
+    void add(long[] states, int index) {
+        columns[0][size] = states[index * columns.length];
+        for (int word = 1; word < columns.length; word++) {
+            columns[word][size] = states[index * columns.length + word];
         }
-        for (int index = from; index < to; index++) {
-            origins[size++] = index;
-        }
+        origins[size++] = index;
     }
 }

@@ -13,6 +13,7 @@ final class BlockExpander implements Expander {
     private final Frame frame;
     private final int words;
     private final ConfigurationExpander[] expanders;
+    private final Block[] blocks;
     private final List<Sighting> sightings = new ArrayList<>();
 
     BlockExpander(Packing packing, List<Kernel> kernels, List<BitSet> provenInvariants) {
@@ -23,20 +24,21 @@ final class BlockExpander implements Expander {
                 expanders,
                 index -> new ConfigurationExpander(
                         packing, index, kernels.get(index), provenInvariants.get(index), sightings));
+        blocks = Arrays.stream(expanders).map(ConfigurationExpander::block).toArray(Block[]::new);
     }
 
     @Override
     public int expand(long[] states, int from, int to, StateBuffer out) {
         sightings.clear();
         int next = from;
-        while (next < to && (next == from || !out.full())) {
-            ConfigurationExpander expander = expanders[frame.configurationOf(states[next * words])];
-            Block block = expander.block();
-            int end = expanders.length == 1 ? Math.min(to, next + Block.CAPACITY) : next + 1;
-            block.add(states, next, end);
-            next = end;
-            if (block.size() == Block.CAPACITY) {
-                expander.flush(out);
+        boolean full = false;
+        while (next < to && !full) {
+            int configuration = frame.configurationOf(states[next * words]);
+            Block block = blocks[configuration];
+            block.add(states, next++);
+            if (block.isFull()) {
+                expanders[configuration].flush(out);
+                full = out.full();
             }
         }
         for (ConfigurationExpander expander : expanders) {

@@ -1,5 +1,6 @@
 package org.reachline.encoding.kernel;
 
+import com.google.common.math.LongMath;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.encoding.step.Nets;
@@ -12,6 +13,9 @@ import org.reachline.task.Goal;
 
 /** Expands blocks of one configuration, counts them and watches for its goals. One thread uses it at a time. */
 final class ConfigurationExpander {
+    /** A block gets fewer states where their successors could take more room than this. */
+    private static final long MAX_SUCCESSOR_WORDS = 1 << 22;
+
     private final Nets nets;
     private final int configuration;
     private final Kernel kernel;
@@ -35,7 +39,8 @@ final class ConfigurationExpander {
         this.kernel = kernel;
         this.sightings = sightings;
         nets = packing.nets();
-        block = new Block(packing.words());
+        long mostWords = LongMath.saturatedMultiply(nets.roughEdgeLimit(configuration), packing.words());
+        block = new Block(packing.words(), Math.clamp(MAX_SUCCESSOR_WORDS / mostWords, 1, Block.CAPACITY));
         formulas = new BlockFormulas(packing.layout(configuration), block);
     }
 
@@ -49,12 +54,10 @@ final class ConfigurationExpander {
             return;
         }
         kernel.step(block, out);
-        long stuck = countSteps();
-        long switching = takeSwitches(out);
-        switchOnly |= (stuck & switching) != 0;
-        if (!deadlocked && (stuck & ~switching) != 0) {
-            deadlocked = true;
-            report(Goal.Kind.DEADLOCK, 0, stuck & ~switching);
+        boolean anyStuck = countSteps();
+        BitSet switching = takeSwitches(out);
+        if (anyStuck) {
+            examineStuck(switching);
         }
         checkInvariants();
         states += block.size();
@@ -65,55 +68,64 @@ final class ConfigurationExpander {
         return new Tally(states, edges, kernel.fired().toLongArray(), switchOnly);
     }
 
-    /** Returns the states that no step leaves. */
-    private long countSteps() {
+    /** Returns whether there is a state that no step leaves. */
+    private boolean countSteps() {
         int[] steps = block.edges();
-        long stuck = 0;
         long sum = 0;
-        for (int index = 0; index < block.size(); index++) {
+        int negativeIfStuck = 0;
+        for (int index = 0, size = block.size(); index < size; index++) {
             sum += steps[index];
-            stuck |= (long) ((steps[index] - 1) >>> (Integer.SIZE - 1)) << index;
+            negativeIfStuck |= steps[index] - 1;
         }
         edges += sum;
-        return stuck;
+        return negativeIfStuck < 0;
     }
 
     /** Returns the states that a switch leaves. */
-    private long takeSwitches(StateBuffer out) {
-        long switching = 0;
+    private BitSet takeSwitches(StateBuffer out) {
+        BitSet switching = new BitSet();
         for (int switchIndex : nets.switchesFrom(configuration)) {
             Switch declaration = nets.switchAt(switchIndex);
-            long allowed = formulas.holding(declaration.guard(), block.all());
-            switching |= allowed;
+            BitSet allowed = formulas.holding(declaration.guard());
+            switching.or(allowed);
             if (declaration.target() != Switch.OUTSIDE) {
-                for (long rest = allowed; rest != 0; rest &= rest - 1) {
-                    edges += kernel.reconfigure(switchIndex, block, Long.numberOfTrailingZeros(rest), out);
+                for (int index = allowed.nextSetBit(0); index >= 0; index = allowed.nextSetBit(index + 1)) {
+                    edges += kernel.reconfigure(switchIndex, block, index, out);
                 }
-            } else if (allowed != 0) {
-                edges += Long.bitCount(allowed);
+            } else if (!allowed.isEmpty()) {
+                edges += allowed.cardinality();
                 if (!exited.get(switchIndex)) {
                     exited.set(switchIndex);
-                    report(Goal.Kind.EXIT, switchIndex, allowed);
+                    report(Goal.Kind.EXIT, switchIndex, allowed.nextSetBit(0));
                 }
             }
         }
         return switching;
     }
 
+    private void examineStuck(BitSet switching) {
+        for (int index = 0; index < block.size(); index++) {
+            if (block.edges()[index] == 0 && switching.get(index)) {
+                switchOnly = true;
+            } else if (block.edges()[index] == 0 && !deadlocked) {
+                deadlocked = true;
+                report(Goal.Kind.DEADLOCK, 0, index);
+            }
+        }
+    }
+
     private void checkInvariants() {
         List<Invariant> invariants = nets.get(configuration).configuration().invariants();
         for (int index = settled.nextClearBit(0); index < invariants.size(); index = settled.nextClearBit(index + 1)) {
-            long violating =
-                    block.all() & ~formulas.holding(invariants.get(index).formula(), block.all());
-            if (violating != 0) {
+            int violating = formulas.holding(invariants.get(index).formula()).nextClearBit(0);
+            if (violating < block.size()) {
                 settled.set(index);
                 report(Goal.Kind.INVARIANT, index, violating);
             }
         }
     }
 
-    private void report(Goal.Kind kind, int index, long meeting) {
-        int origin = block.origins()[Long.numberOfTrailingZeros(meeting)];
-        sightings.add(new Sighting(new Goal(kind, configuration, index), origin));
+    private void report(Goal.Kind kind, int index, int state) {
+        sightings.add(new Sighting(new Goal(kind, configuration, index), block.origins()[state]));
     }
 }

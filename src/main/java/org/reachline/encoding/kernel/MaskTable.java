@@ -12,7 +12,7 @@ public interface MaskTable {
 
     /** Sets the mask of each state to those of {@code initial} that all tables allow. */
     static void intersect(MaskTable[] tables, long initial, Block block, long[] masks) {
-        Arrays.fill(masks, initial);
+        Arrays.fill(masks, 0, block.size(), initial);
         for (MaskTable table : tables) {
             table.restrict(block, masks);
         }

@@ -1,5 +1,7 @@
 package org.reachline.encoding.kernel;
 
+import java.util.Arrays;
+
 /**
  * Turns a mask for each state of a block into one list of states and bits. It goes round the states instead of round
  * the bits, since a loop over each mask would end at a branch that cannot be predicted. One thread uses it at a time.
@@ -7,7 +9,7 @@ package org.reachline.encoding.kernel;
 public final class Picks {
     private static final int BIT_WIDTH = 6;
 
-    private final int[] picks = new int[Block.CAPACITY * Long.SIZE];
+    private int[] picks = new int[Block.CAPACITY];
     private final long[] rests = new long[Block.CAPACITY + 1];
     private final int[] owners = new int[Block.CAPACITY + 1];
 
@@ -22,6 +24,9 @@ public final class Picks {
         }
         int count = 0;
         while (open > 0) {
+            if (picks.length < count + open) {
+                picks = Arrays.copyOf(picks, 2 * picks.length);
+            }
             int stillOpen = 0;
             for (int index = 0; index < open; index++) {
                 long rest = rests[index];

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.reachline.encoding.step.Net;
 import org.reachline.model.Instance;
+import org.reachline.model.Transition;
 import org.reachline.space.Component;
 import org.reachline.space.GrowingSpace;
 import org.reachline.space.Spaces;
@@ -22,11 +25,11 @@ final class Cutter {
     private static final double MAX_PRODUCT = 1 << 28;
 
     private final Net net;
-    private final Spaces spaces;
+    private final Supplier<Spaces> spaces;
     private final long[] caps;
 
     /** The caps on tokens serve for pieces that are too large without them. */
-    Cutter(Net net, Spaces spaces, long[] caps) {
+    Cutter(Net net, Supplier<Spaces> spaces, long[] caps) {
         this.net = net;
         this.spaces = spaces;
         this.caps = caps;
@@ -53,7 +56,9 @@ final class Cutter {
         List<Instance> children = instance.children().isEmpty() ? Islands.of(net, instance) : instance.children();
         if (instance.children().isEmpty() && children.size() == 1) {
             Component component = componentOf(instance);
-            return complete(component, List.of()).or(() -> capped(component)).map(List::of);
+            return complete(component, List.of())
+                    .or(() -> isWhole(component) ? Optional.empty() : capped(component))
+                    .map(List::of);
         }
         return cutAll(children)
                 .map(pieces -> mayJoin(pieces)
@@ -73,12 +78,39 @@ final class Cutter {
         long[] noCaps = new long[component.places().size()];
         Arrays.fill(noCaps, Integer.MAX_VALUE);
         GrowingPart tiny = new GrowingPart(component, new GrowingSpace(component), noCaps);
-        Optional<GrowingPart> part = tiny.close(TINY_STATES)
-                ? Optional.of(tiny)
-                : spaces.find(component, Part.MAX_STATES)
-                        .map(found -> new GrowingPart(component, new GrowingSpace(component, found.space()), noCaps))
-                        .filter(stored -> stored.close(Part.MAX_STATES));
+        if (tiny.close(TINY_STATES)) {
+            return Optional.of(new Piece(tiny, true, finer));
+        }
+        if (runsAway(component, tiny) || isWhole(component)) {
+            return Optional.empty();
+        }
+        Optional<GrowingPart> part = spaces.get()
+                .find(component, Part.MAX_STATES)
+                .map(found -> new GrowingPart(component, new GrowingSpace(component, found.space()), noCaps))
+                .filter(stored -> stored.close(Part.MAX_STATES));
         return part.map(closed -> new Piece(closed, true, finer));
+    }
+
+    /** Listing the space of a whole configuration would be exploring it, only more slowly. */
+    private boolean isWhole(Component component) {
+        return component.transitions().size() == net.transitionCount();
+    }
+
+    /** Guesses that a component is unbounded alone: a place has more tokens than its numbers could account for. */
+    private boolean runsAway(Component component, GrowingPart begun) {
+        long explicable = Arrays.stream(begun.state(0).marking()).asLongStream().sum();
+        for (int index : component.transitions()) {
+            explicable += net.transition(index).puts().stream()
+                    .mapToLong(Transition.Put::weight)
+                    .sum();
+            explicable += net.transition(index).tests().stream()
+                    .mapToLong(Transition.Test::threshold)
+                    .sum();
+        }
+        long limit = explicable;
+        return IntStream.range(0, begun.size())
+                .flatMap(number -> Arrays.stream(begun.state(number).marking()))
+                .anyMatch(tokens -> tokens > limit);
     }
 
     private Optional<Piece> capped(Component component) {

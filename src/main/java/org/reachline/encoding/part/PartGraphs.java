@@ -1,7 +1,9 @@
 package org.reachline.encoding.part;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,8 @@ import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.step.Net;
 import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateGraph;
-import org.reachline.model.Rules;
 import org.reachline.space.Spaces;
+import org.reachline.store.Store;
 
 /** Makes a task's graph with states packed as tuples of component states, where the task allows it. Thread-safe. */
 public final class PartGraphs {
@@ -26,18 +28,33 @@ public final class PartGraphs {
     private static final int MAX_PLACES_AND_TRANSITIONS = 8192;
 
     private final Nets nets;
-    private final Spaces spaces;
+    private final Supplier<Spaces> spaces;
 
-    /** A graph, and whether its spaces hold every reachable state, which proves the task bounded. */
-    public record Found(StateGraph graph, boolean complete) {}
+    /** A graph, and for each configuration the places that may outgrow it. All others are bounded. */
+    public record Found(StateGraph graph, List<BitSet> cappedPlaces) {
+        public boolean complete() {
+            return cappedPlaces.stream().allMatch(BitSet::isEmpty);
+        }
+    }
 
-    public PartGraphs(Nets nets, Spaces spaces) {
+    public PartGraphs(Nets nets, Store store) {
         this.nets = nets;
-        this.spaces = spaces;
+        spaces = Suppliers.memoize(() -> new Spaces(store));
+    }
+
+    /** Returns about the fewest local states that {@link #find} would have to list. */
+    public long leastEffort() {
+        long states = 0;
+        for (int configuration = 0; configuration < nets.size(); configuration++) {
+            states += suits(nets.get(configuration))
+                    ? nets.get(configuration).stops().sum()
+                    : 0;
+        }
+        return states;
     }
 
     /**
-     * Returns nothing if steps may start in many parts at once, or a part is too large for tables.
+     * Returns nothing if a part is too large for tables.
      *
      * @param widths the bits of each place, which cap the modules that are unbounded alone
      */
@@ -58,8 +75,8 @@ public final class PartGraphs {
     }
 
     private static boolean suits(Net net) {
-        return net.rules().firing() == Rules.Firing.SINGLE
-                && net.placeCount() + net.transitionCount() <= MAX_PLACES_AND_TRANSITIONS;
+        return net.placeCount() + net.transitionCount() <= MAX_PLACES_AND_TRANSITIONS
+                && net.stops().allMatch(stop -> stop < Part.MAX_STATES);
     }
 
     private Optional<Found> tabulate(Assembly assembly) {
@@ -84,8 +101,18 @@ public final class PartGraphs {
             }
             kernels.add(() -> new PartKernel(packing, configuration, tables, switches));
         }
-        boolean complete = assembly.parts().stream().flatMap(List::stream).noneMatch(Part::capped);
-        return Optional.of(new Found(new PackedGraph(packing, kernels), complete));
+        return Optional.of(new Found(
+                new PackedGraph(packing, kernels),
+                assembly.parts().stream().map(PartGraphs::cappedPlaces).toList()));
+    }
+
+    private static BitSet cappedPlaces(List<Part> parts) {
+        BitSet places = new BitSet();
+        parts.stream()
+                .filter(Part::capped)
+                .flatMapToInt(part -> Arrays.stream(part.places()))
+                .forEach(places::set);
+        return places;
     }
 
     private List<PartLayout> layOut(Assembly assembly, List<Ranking> rankings, int hintBits) {

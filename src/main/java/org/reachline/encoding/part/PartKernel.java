@@ -10,7 +10,7 @@ import org.reachline.encoding.kernel.Kernel;
 import org.reachline.encoding.kernel.MaskTable;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Picks;
-import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.step.Net;
 import org.reachline.encoding.step.Waits;
 import org.reachline.graph.StateBuffer;
 
@@ -21,16 +21,17 @@ import org.reachline.graph.StateBuffer;
 final class PartKernel implements Kernel {
     private final PartTables tables;
     private final Map<Integer, PartSwitch> switches;
-    private final Cascades cascades;
+    private final StepMemory memory;
+    private final Firing firing;
     private final long hintMask;
-    private final Picks picks = new Picks();
+
     private final long[] firedRanks;
     private final long[] oneState;
 
     /** The states still waiting, as they are at their present moments. */
     private final Block moments;
 
-    private final long[] enabled = new long[Block.CAPACITY];
+    private final long[][] enabled;
     private final long[] pressing = new long[Block.CAPACITY];
     private final long[] anyEnabled = new long[Block.CAPACITY];
     private final long[] anyDue = new long[Block.CAPACITY];
@@ -40,7 +41,12 @@ final class PartKernel implements Kernel {
     PartKernel(Packing packing, int configuration, PartTables tables, Map<Integer, PartSwitch> switches) {
         this.tables = tables;
         this.switches = switches;
-        cascades = new Cascades(packing, configuration, tables);
+        memory = new StepMemory(packing, configuration, tables);
+        Net net = packing.nets().get(configuration);
+        firing = net.concurrent()
+                ? new ConcurrentFiring(net, tables, memory, packing.words())
+                : new SingleFiring(packing.frame(), tables, memory);
+        enabled = new long[tables.banks().length][Block.CAPACITY];
         hintMask = packing.frame().hintMask();
         firedRanks = new long[tables.banks().length];
         oneState = new long[packing.words()];
@@ -50,16 +56,15 @@ final class PartKernel implements Kernel {
     @Override
     public void step(Block block, StateBuffer out) {
         moments.copyFrom(block);
-        Arrays.fill(block.edges(), 0);
-        Arrays.fill(block.horizons(), 0);
+        Arrays.fill(block.edges(), 0, block.size(), 0);
+        Arrays.fill(block.horizons(), 0, block.size(), 0);
         while (moments.size() > 0) {
-            Arrays.fill(anyEnabled, 0);
-            Arrays.fill(anyDue, 0);
-            for (PartTables.Bank bank : tables.banks()) {
-                findEnabled(bank, block.edges());
-                fireLone(bank, out);
-                fireCascades(bank, block.edges(), out);
+            Arrays.fill(anyEnabled, 0, moments.size(), 0);
+            Arrays.fill(anyDue, 0, moments.size(), 0);
+            for (int word = 0; word < enabled.length; word++) {
+                findEnabled(word);
             }
+            firing.fire(moments, enabled, block.edges(), out);
             dropDue();
             letTimePass(block.horizons());
         }
@@ -73,57 +78,22 @@ final class PartKernel implements Kernel {
     @Override
     public BitSet fired() {
         BitSet fired = tables.ranking().starters(firedRanks);
-        fired.or(cascades.fired());
+        fired.or(memory.fired());
         return fired;
     }
 
-    /** Counts one step for each enabled transition, and leaves those to emit. Contested ones may have more steps. */
-    private void findEnabled(PartTables.Bank bank, int[] edges) {
-        MaskTable.intersect(bank.enabling(), bank.possible(), moments, enabled);
+    private void findEnabled(int word) {
+        PartTables.Bank bank = tables.banks()[word];
+        long[] masks = enabled[word];
+        MaskTable.intersect(bank.enabling(), bank.possible(), moments, masks);
         MaskTable.intersect(bank.pressing(), -1, moments, pressing);
-        long[] first = moments.column(0);
-        int[] origins = moments.origins();
-        long[] skipped = bank.skipped();
         long anywhere = 0;
         for (int index = 0, size = moments.size(); index < size; index++) {
-            long mask = enabled[index];
-            anywhere |= mask;
-            anyEnabled[index] |= mask;
-            anyDue[index] |= mask & pressing[index];
-            edges[origins[index]] += Long.bitCount(mask);
-            enabled[index] = mask & (bank.contested() | ~skipped[(int) first[index] & (skipped.length - 1)]);
+            anywhere |= masks[index];
+            anyEnabled[index] |= masks[index];
+            anyDue[index] |= masks[index] & pressing[index];
         }
-        firedRanks[bank.firstRank() / Long.SIZE] |= anywhere;
-    }
-
-    private void fireLone(PartTables.Bank bank, StateBuffer out) {
-        int count = picks.list(enabled, moments.size(), bank.lone());
-        int words = moments.words();
-        long[] successors = out.reserve(count * words);
-        int start = out.length();
-        PartTables.Starter[] starters = tables.starters();
-        long[] first = moments.column(0);
-        for (int pick = 0; pick < count; pick++, start += words) {
-            PartTables.Starter starter = starters[bank.firstRank() + picks.bit(pick)];
-            int index = picks.state(pick);
-            successors[start] = (first[index] & ~hintMask) | starter.hint();
-            for (int word = 1; word < words; word++) {
-                successors[start + word] = moments.column(word)[index];
-            }
-            Slot slot = starter.slot();
-            long before = slot.read(successors, start);
-            successors[start + slot.word()] ^= (before ^ starter.results()[(int) before]) << slot.shift();
-        }
-        out.setLength(start);
-    }
-
-    private void fireCascades(PartTables.Bank bank, int[] edges, StateBuffer out) {
-        int count = picks.list(enabled, moments.size(), ~bank.lone());
-        for (int pick = 0; pick < count; pick++) {
-            int index = picks.state(pick);
-            edges[moments.origins()[index]] +=
-                    cascades.fire(bank.firstRank() + picks.bit(pick), moments, index, out) - 1;
-        }
+        firedRanks[word] |= anywhere;
     }
 
     private void dropDue() {

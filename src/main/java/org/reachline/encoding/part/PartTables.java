@@ -51,7 +51,7 @@ final class PartTables {
         this.net = net;
         this.layout = layout;
         this.ranking = ranking;
-        Hints hints = new Hints(net, ranking, hintBits, false);
+        Hints hints = new Hints(ranking, hintBits, false);
         starters = new Starter[ranking.size()];
         Arrays.setAll(starters, rank -> starter(ranking.starter(rank), hints.of(rank)));
         BitSet[] eventful = new BitSet[layout.parts().size()];

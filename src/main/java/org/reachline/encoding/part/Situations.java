@@ -3,6 +3,7 @@ package org.reachline.encoding.part;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,25 +28,16 @@ final class Situations {
 
     Situations(Net net, PartLayout layout, int starter) {
         SortedMap<Integer, List<ToIntFunction<State>>> features = new TreeMap<>();
-        Map<Integer, List<Long>> weights = new TreeMap<>();
-        net.cascade(starter).stream().forEach(index -> {
-            Transition transition = net.transition(index);
-            for (Transition.Take take : transition.takes()) {
-                weights.computeIfAbsent(take.place(), _ -> new ArrayList<>()).add((long) take.weight());
-            }
-            if (index != starter) {
-                Permit.of(transition, layout)
+        BitSet cascade = net.cascade(starter);
+        cascade.stream()
+                .filter(index -> index != starter)
+                .forEach(index -> Permit.of(net.transition(index), layout)
                         .forEach((part, permit) -> features.computeIfAbsent(part, _ -> new ArrayList<>())
-                                .add(state -> permit.isGranted(state) ? 1 : 0));
-            }
-        });
-        weights.values().removeIf(takers -> takers.size() == 1);
-        weights.forEach((place, takers) -> {
-            long demand = takers.stream().mapToLong(Long::longValue).sum();
-            features.computeIfAbsent(layout.partOf(place), _ -> new ArrayList<>())
-                    .add(state -> (int) Math.min(state.marking()[layout.local(place)], demand));
-        });
-        contested = !weights.isEmpty();
+                                .add(state -> permit.isGranted(state) ? 1 : 0)));
+        Map<Integer, Long> demands = contestedDemands(net, layout, cascade);
+        demands.forEach((place, demand) -> features.computeIfAbsent(layout.partOf(place), _ -> new ArrayList<>())
+                .add(state -> (int) Math.min(state.marking()[layout.local(place)], demand)));
+        contested = !demands.isEmpty();
         List<ChunkTable.Term> terms = new ArrayList<>();
         long product = 1;
         for (Map.Entry<Integer, List<ToIntFunction<State>>> entry : features.entrySet()) {
@@ -58,7 +50,7 @@ final class Situations {
         count = product;
     }
 
-    /** Whether it may start several steps at once. If not, it starts exactly one. */
+    /** Whether it may start several steps alone. If not, it starts exactly one. */
     boolean contested() {
         return contested;
     }
@@ -75,6 +67,25 @@ final class Situations {
             situation += table.lookUp(block.column(table.slot().word())[index]);
         }
         return situation;
+    }
+
+    /** Returns the most that one step can take from each place where a member of the cascade may meet a rival. */
+    private static Map<Integer, Long> contestedDemands(Net net, PartLayout layout, BitSet cascade) {
+        Map<Integer, Long> demands = new TreeMap<>();
+        cascade.stream().forEach(member -> {
+            for (Transition.Take take : net.transition(member).takes()) {
+                long rivals = layout.parts().get(layout.ownerOf(member)).transitions().stream()
+                        .filter(other -> other != member && (net.concurrent() || cascade.get(other)))
+                        .flatMap(other -> net.transition(other).takes().stream())
+                        .filter(other -> other.place() == take.place())
+                        .mapToLong(Transition.Take::weight)
+                        .sum();
+                if (rivals > 0) {
+                    demands.put(take.place(), rivals + take.weight());
+                }
+            }
+        });
+        return demands;
     }
 
     private static int[] classify(List<State> states, List<ToIntFunction<State>> features) {

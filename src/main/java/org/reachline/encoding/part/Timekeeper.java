@@ -47,7 +47,7 @@ final class Timekeeper {
 
     /** Sets, for each state, the least wait that changes what some part enables or makes due. */
     void findQuietTimes(Block block, long[] times) {
-        Arrays.fill(times, ENDLESS);
+        Arrays.fill(times, 0, block.size(), ENDLESS);
         for (ChunkTable table : quietTimes) {
             long[] column = block.column(table.slot().word());
             for (int index = 0, size = block.size(); index < size; index++) {

@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
@@ -95,13 +97,23 @@ public final class Net {
         return stops[place];
     }
 
+    /** Returns the stops of all clocks. */
+    public LongStream stops() {
+        return Arrays.stream(stops);
+    }
+
     public int[] spontaneous() {
         return spontaneous;
     }
 
     /** Whether it is a place/transition net: each step is one transition, and no time passes. */
     public boolean plain() {
-        return timedPlaces.length == 0 && spontaneous.length == arcs.length && rules.firing() == Rules.Firing.SINGLE;
+        return timedPlaces.length == 0 && spontaneous.length == arcs.length && !concurrent();
+    }
+
+    /** Whether a step may start with several spontaneous transitions. */
+    public boolean concurrent() {
+        return rules.firing() == Rules.Firing.CONCURRENT;
     }
 
     /** Whether a transition passes its tests of unconnected conditions, which never change. */

@@ -1,5 +1,6 @@
 package org.reachline.encoding.step;
 
+import java.util.Arrays;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
@@ -42,12 +43,13 @@ public final class Stepper {
         return horizon;
     }
 
-    /** Visits the steps that one spontaneous transition starts alone. It is feasible with no wait. */
-    public void visitStepsOf(int starter, State state, StepVisitor visitor) {
+    /** Visits the steps that take no wait and start with some of these transitions, which are feasible. */
+    public void visitStepsOf(int[] feasible, State state, StepVisitor visitor) {
+        starterCount = feasible.length;
+        System.arraycopy(feasible, 0, starters, 0, starterCount);
+        Arrays.fill(openings, 0, starterCount, 0);
         builder.moveTo(state.marking(), state.clocks(), 0);
-        builder.push(starter);
-        builder.complete(visitor);
-        builder.pop();
+        start(0, 0, visitor);
     }
 
     /**
@@ -103,12 +105,12 @@ public final class Stepper {
 
     /** Adds each open starter from an index on to the set. None has closed, as the wait is within the horizon. */
     private boolean start(int from, long wait, StepVisitor visitor) {
-        boolean concurrent = net.rules().firing() == Rules.Firing.CONCURRENT;
+
         boolean more = true;
         for (int index = from; more && index < starterCount; index++) {
             if (openings[index] <= wait && builder.hasTokensFor(starters[index])) {
                 builder.push(starters[index]);
-                more = builder.complete(visitor) && (!concurrent || start(index + 1, wait, visitor));
+                more = builder.complete(visitor) && (!net.concurrent() || start(index + 1, wait, visitor));
                 builder.pop();
             }
         }

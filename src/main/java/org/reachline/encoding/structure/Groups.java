@@ -16,6 +16,9 @@ final class Groups {
     /** Keeps the table of a group small. */
     private static final int MAX_SIZE = 1023;
 
+    /** The members of a larger group are not each tried as a seed. */
+    private static final int MAX_RESEEDED_SIZE = 64;
+
     private final Concurrency concurrency;
     private final Flow flow;
     private final int[][] links;
@@ -47,9 +50,16 @@ final class Groups {
         BitSet uncovered = concurrency.safePlaces();
         Queue<Candidate> candidates = new PriorityQueue<>(
                 Comparator.comparingInt(Candidate::size).reversed().thenComparingInt(Candidate::seed));
-        uncovered.stream()
-                .forEach(seed ->
-                        candidates.add(new Candidate(seed, grow(seed, uncovered).size())));
+        BitSet unsized = (BitSet) uncovered.clone();
+        for (int seed = unsized.nextSetBit(0); seed >= 0; seed = unsized.nextSetBit(seed)) {
+            List<Integer> places = grow(seed, uncovered);
+            for (int place : places.size() > MAX_RESEEDED_SIZE ? places : List.of(seed)) {
+                if (unsized.get(place)) {
+                    unsized.clear(place);
+                    candidates.add(new Candidate(place, places.size()));
+                }
+            }
+        }
         List<Structure.Group> groups = new ArrayList<>();
         while (!candidates.isEmpty()) {
             Candidate candidate = candidates.remove();

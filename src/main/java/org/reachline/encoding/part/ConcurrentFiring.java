@@ -1,0 +1,110 @@
+package org.reachline.encoding.part;
+
+import java.util.Arrays;
+import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.step.Net;
+import org.reachline.graph.StateBuffer;
+
+/**
+ * Fires steps that start with any feasible set of spontaneous transitions. Transitions that can reach no common part do
+ * not affect each other, so the steps are all ways to take one step, or none, from each cluster of those that can.
+ */
+final class ConcurrentFiring implements Firing {
+    private final PartTables tables;
+    private final StepMemory memory;
+
+    /** For each rank, the parts that its steps may change. Parts that share a bit only make clusters larger. */
+    private final long[] reaches;
+
+    private final int[] ranks;
+    private final long[] key;
+    private final long[] change;
+
+    ConcurrentFiring(Net net, PartTables tables, StepMemory memory, int words) {
+        this.tables = tables;
+        this.memory = memory;
+        reaches = new long[tables.ranking().size()];
+        Arrays.setAll(
+                reaches,
+                rank -> net.cascade(tables.ranking().starter(rank)).stream()
+                        .mapToLong(transition -> 1L << tables.layout().ownerOf(transition))
+                        .reduce(0, (left, right) -> left | right));
+        ranks = new int[reaches.length];
+        key = new long[2 * reaches.length];
+        change = new long[words];
+    }
+
+    @Override
+    public void fire(Block moments, long[][] enabled, int[] edges, StateBuffer out) {
+        for (int index = 0; index < moments.size(); index++) {
+            int count = 0;
+            for (int word = 0; word < enabled.length; word++) {
+                for (long rest = enabled[word][index]; rest != 0; rest &= rest - 1) {
+                    ranks[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+                }
+            }
+            int origin = moments.origins()[index];
+            edges[origin] += fire(moments, index, count, out);
+            Block.checkEdges(edges[origin]);
+        }
+    }
+
+    /** Returns the number of steps. The state itself stands first among the results until they are all made. */
+    private int fire(Block moments, int index, int rankCount, StateBuffer out) {
+        int words = moments.words();
+        int start = out.length();
+        moments.copy(index, out.reserve(words), start);
+        out.setLength(start + words);
+        for (int left = rankCount; left > 0; ) {
+            int length = takeCluster(moments, index, left);
+            left -= length / 2;
+            StepMemory.Effect[][] steps = memory.steps(key, length, moments, index);
+            int end = out.length();
+            Block.checkEdges((end - start) / words * (steps.length + 1L) - 1);
+            for (StepMemory.Effect[] step : steps) {
+                Arrays.fill(change, 0);
+                memory.apply(step, moments, index, change, 0);
+                appendChanged(start, end, out);
+            }
+        }
+        int last = out.length() - words;
+        System.arraycopy(out.words(), last, out.words(), start, words);
+        out.setLength(last);
+        return (last - start) / words;
+    }
+
+    /** Moves the cluster of the first of some ranks into the key, and returns the key's length. */
+    private int takeCluster(Block moments, int index, int rankCount) {
+        long parts = reaches[ranks[0]];
+        for (long before = 0; before != parts; ) {
+            before = parts;
+            for (int position = 1; position < rankCount; position++) {
+                long reach = reaches[ranks[position]];
+                parts |= (reach & parts) == 0 ? 0 : reach;
+            }
+        }
+        int length = 0;
+        int kept = 0;
+        for (int position = 0; position < rankCount; position++) {
+            int rank = ranks[position];
+            if ((reaches[rank] & parts) == 0) {
+                ranks[kept++] = rank;
+            } else {
+                key[length++] = rank;
+                key[length++] = tables.starters()[rank].situations().of(moments, index);
+            }
+        }
+        return length;
+    }
+
+    private void appendChanged(int start, int end, StateBuffer out) {
+        long[] successors = out.reserve(end - start);
+        int distance = out.length() - start;
+        for (int word = 0; word < change.length; word++) {
+            for (int from = start + word; from < end; from += change.length) {
+                successors[from + distance] = successors[from] ^ change[word];
+            }
+        }
+        out.setLength(end + distance);
+    }
+}

@@ -1,0 +1,15 @@
+package org.reachline.encoding.part;
+
+import org.reachline.encoding.kernel.Block;
+import org.reachline.graph.StateBuffer;
+
+/** Fires steps under one firing rule. One thread uses it at a time. */
+interface Firing {
+    /**
+     * Appends the results of the steps that leave some states with no wait, and adds their number to the edges of each
+     * state's origin.
+     *
+     * @param enabled for each bank and state, the spontaneous transitions that are feasible; it may be overwritten
+     */
+    void fire(Block moments, long[][] enabled, int[] edges, StateBuffer out);
+}

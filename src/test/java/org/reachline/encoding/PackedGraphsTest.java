@@ -1,0 +1,159 @@
+package org.reachline.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.encoding.probe.Probe;
+import org.reachline.encoding.step.Nets;
+import org.reachline.graph.Expander;
+import org.reachline.graph.OutgrownException;
+import org.reachline.graph.StateBuffer;
+import org.reachline.graph.StateGraph;
+import org.reachline.graph.Tally;
+import org.reachline.store.Store;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+
+class PackedGraphsTest {
+    @Test
+    void aTimedLineTakesAFewBitsAStationAndEmitsFewOfItsEdges() {
+        Task task = Samples.task(Samples.line(3, 1, ""));
+        StateGraph graph = open(task, Store.NONE);
+        GraphSearch search = GraphSearch.run(task, graph, 1);
+
+        search.assertAgreesWithInterpreter(task, "line");
+        assertThat(graph.stateBits()).isLessThanOrEqualTo(20);
+        assertThat(search.emitted()).isLessThan(search.tallies().getFirst().edges() * 3 / 4);
+    }
+
+    @Test
+    void aNetDropsImpliedPlacesAndEmitsFewOfItsEdges() {
+        Task task = Samples.task(Samples.cells(4, 3));
+        StateGraph graph = open(task, Store.NONE);
+        GraphSearch search = GraphSearch.run(task, graph, 1);
+
+        search.assertAgreesWithInterpreter(task, "cells");
+        assertThat(graph.stateBits()).isEqualTo(4 * 2 * 2);
+        assertThat(search.emitted()).isLessThan(search.tallies().getFirst().edges() / 2);
+    }
+
+    @Test
+    void placesThatShareOneTokenShareOneField() {
+        assertThat(open(Samples.task(Samples.cells(20, 1)), Store.NONE).stateBits())
+                .isEqualTo(20 * 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "timing earliest", "firing concurrent"})
+    void timersInMillisecondsCostNoMoreBitsThanInSeconds(String rule) {
+        Task task = Samples.task(Samples.line(2, 7, rule));
+
+        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, rule);
+        assertThat(open(Samples.task(Samples.line(3, 100_000, rule)), Store.NONE)
+                        .stateBits())
+                .isEqualTo(
+                        open(Samples.task(Samples.line(3, 1, rule)), Store.NONE).stateBits());
+    }
+
+    @Test
+    void aSwitchThatKeepsClocksSeesEveryUnitOfTime() {
+        Task task = Samples.task(Samples.line(1, 4, "switch again : Line -> Line when s2.busy keep s1"));
+
+        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, "kept clocks");
+    }
+
+    @Test
+    void idleTimeIsJumpedOver() {
+        Task task = Samples.task(Samples.net("""
+                place a = 1, b = 1, c, d
+                transition slow : a[2147483647, inf] -> c
+                transition slower : b[2147483646, 2147483647] -> d"""));
+        Tally tally = GraphSearch.run(task, open(task, Store.NONE), 1).tallies().getFirst();
+
+        assertThat(List.of(tally.states(), tally.edges())).containsExactly(5L, 6L);
+    }
+
+    @Test
+    void storedSpacesGiveTheSamePackedStatesAsFreshOnes() {
+        Task task = Samples.task(Samples.line(5, 1, "").replace("Station(2, 2)", "Station(700, 31)"));
+        Map<ByteBuffer, byte[]> entries = new ConcurrentHashMap<>();
+        Store store = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return Optional.ofNullable(entries.get(ByteBuffer.wrap(key)));
+            }
+
+            @Override
+            public void put(byte[] key, byte[] value) {
+                entries.put(ByteBuffer.wrap(key), value);
+            }
+        };
+        byte[] encoding = new PackedGraphs(task, store).chooseEncoding();
+
+        assertThat(entries).isNotEmpty();
+        assertThat(firstSuccessors(new PackedGraphs(task, store).open(encoding)))
+                .isEqualTo(firstSuccessors(new PackedGraphs(task, Store.NONE).open(encoding)));
+    }
+
+    @Test
+    void aModuleThatIsUnboundedAloneIsCappedAndThenWidened() {
+        Task task = Samples.task("""
+                module Counter {
+                  input event up, down
+                  place count
+                  transition raise : -> count on up
+                  transition lower : count -> on down
+                }
+                module Pool {
+                  output event out = lend
+                  output event in = restore
+                  place free = 300, lent
+                  transition lend : free[1, 2] -> lent
+                  transition restore : lent[2, 3] -> free
+                }
+                configuration C {
+                  instance pool : Pool instance counter : Counter
+                  connect pool.out -> counter.up connect pool.in -> counter.down
+                  invariant low : counter.count < 300
+                }""");
+        byte[] narrow = new Encoding(Encoding.Kind.PARTS, 0, Widths.exact(new Probe(new Nets(task)))).toBytes();
+        PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
+
+        assertThatThrownBy(() -> GraphSearch.run(task, graphs.open(narrow), 1)).isInstanceOf(OutgrownException.class);
+        GraphSearch.run(task, graphs, narrow).assertAgreesWithInterpreter(task, "counter");
+    }
+
+    @Test
+    void aStateWithBillionsOfEdgesIsRefused() {
+        Task task = Samples.task(Samples.net("place a = 1, b transition go : a[0, 2000000000] -> b"));
+
+        assertThatThrownBy(() -> GraphSearch.run(task, open(task, Store.NONE), 1))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("edges leave one state");
+    }
+
+    private static StateGraph open(Task task, Store store) {
+        PackedGraphs graphs = new PackedGraphs(task, store);
+        return graphs.open(graphs.chooseEncoding());
+    }
+
+    /** Returns the start of the tree of paths from the entry. */
+    private static long[] firstSuccessors(StateGraph graph) {
+        Expander expander = graph.newExpander();
+        StateBuffer out = new StateBuffer();
+        expander.expand(graph.entry(0), 0, 1, out);
+        for (int next = 0; !out.full(); next++) {
+            expander.expand(out.words(), next, next + 1, out);
+        }
+        return Arrays.copyOf(out.words(), out.length());
+    }
+}

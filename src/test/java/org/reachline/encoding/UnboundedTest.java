@@ -1,0 +1,116 @@
+package org.reachline.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.encoding.probe.Probe;
+import org.reachline.encoding.step.Nets;
+import org.reachline.model.State;
+import org.reachline.store.Store;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.NoVerdictException.Reason;
+import org.reachline.task.Task;
+import org.reachline.testing.RandomModels;
+
+class UnboundedTest {
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 150);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "place heap transition make : -> heap",
+                "place a = 1, b, heap transition go : a[2, 4] -> b transition back : b[3, inf] -> a + heap",
+                "place a = 1, heap transition make : a -> a + 2 * heap transition use : heap -> when heap >= 5",
+                "place a = 1, heap, off transition make : a -> a + heap when not off transition quit : a -> off",
+                "place a = 50000, b, c, heap transition move : a -> b transition arm : 50000 * b -> c transition make : c -> c + heap"
+            })
+    void anUnboundedPlaceIsNamed(String body) {
+        assertRefused(Samples.net(body), Reason.UNBOUNDED, "place n.heap ");
+    }
+
+    @Test
+    void aCounterAtTheEndOfAHugeLineIsFoundWithoutExploringIt() {
+        String text = Samples.line(9, 1, "")
+                .replace("free = 1, busy", "free = 1, busy, made")
+                .replace("] -> free", "] -> free + made");
+
+        assertThatThrownBy(() -> new PackedGraphs(Samples.task(text), Store.NONE).chooseEncoding())
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("place s10.made ");
+    }
+
+    @Test
+    void growthThroughASwitchIsFound() {
+        assertRefused(counterBehindSwitch("once.done"), Reason.UNBOUNDED, "place counter.count ");
+    }
+
+    @Test
+    void aGuardThatStopsTheGrowthIsRespected() {
+        assertBounded(counterBehindSwitch("once.done and counter.count < 9000"), 2 * 9000);
+    }
+
+    @Test
+    void aTestThatStopsTheGrowthIsRespected() {
+        assertBounded(Samples.net("place heap transition make : -> heap when heap < 50000"), 50_001);
+    }
+
+    @Test
+    void aDueTransitionThatStopsTheGrowthIsRespected() {
+        assertBounded(Samples.net("""
+                place clock = 1, heap
+                transition make : clock[1, inf] -> clock + heap
+                transition clear : 20000 * heap ->"""), 20_001);
+    }
+
+    @Test
+    void tooManyTokensAreAnOverflow() {
+        assertRefused(
+                Samples.net("place a = 3, heap transition fill : a -> 1000000000 * heap"),
+                Reason.TOKEN_OVERFLOW,
+                "place n.heap ");
+    }
+
+    @Test
+    void noBoundedModelIsCalledUnbounded() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            for (Task task : List.of(RandomModels.task(seed), RandomNets.task(seed))) {
+                Nets nets = new Nets(task);
+                List<State> entries =
+                        task.entries().stream().map(nets::declared).toList();
+                assertThatCode(() -> new Probe(nets).roam(entries, 100_000))
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    private static String counterBehindSwitch(String guard) {
+        return """
+                module Counter { input event up place count transition raise : -> count on up }
+                module Once { output event fired = fire place ready = 1, done transition fire : ready -> done }
+                configuration C { instance counter : Counter instance once : Once connect once.fired -> counter.up }
+                switch again : C -> C when %s keep counter""".formatted(guard);
+    }
+
+    private static void assertRefused(String text, Reason reason, String message) {
+        assertThatThrownBy(() -> explore(text))
+                .isInstanceOfSatisfying(
+                        NoVerdictException.class, e -> assertThat(e.reason()).isEqualTo(reason))
+                .hasMessageContaining(message);
+    }
+
+    private static void assertBounded(String text, long states) {
+        assertThat(explore(text).tallies().getFirst().states()).isEqualTo(states);
+    }
+
+    private static GraphSearch explore(String text) {
+        Task task = Samples.task(text);
+        PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
+        return GraphSearch.run(task, graphs, graphs.chooseEncoding());
+    }
+}

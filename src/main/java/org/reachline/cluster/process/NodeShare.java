@@ -15,7 +15,10 @@ record NodeShare(int threads, long memoryBytes) {
     /** Room on the heap for models, and for the catalog. It is taken only when it is needed. */
     private static final long SPARE_HEAP_BYTES = 1 << 30;
 
-    static NodeShare of(Layout layout) {
+    /** A larger heap would need wide pointers. */
+private static final long LARGEST_HEAP_BYTES = 30L << 30;
+
+static NodeShare of(Layout layout) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long fairBytes =
@@ -29,6 +32,6 @@ record NodeShare(int threads, long memoryBytes) {
     /** Returns the flags that make a JVM size itself for this share and not for the machine. */
     String javaOptions() {
         return "-XX:ActiveProcessorCount=%d -Xms32m -Xmn%dm -Xmx%dm"
-                .formatted(threads, Math.min(24, 8 + 8 * threads), (memoryBytes + SPARE_HEAP_BYTES) >> 20);
+                .formatted(threads, Math.min(24, 8 + 8 * threads), Math.min(memoryBytes + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES) >> 20);
     }
 }

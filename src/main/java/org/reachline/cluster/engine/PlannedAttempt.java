@@ -68,15 +68,14 @@ final class PlannedAttempt implements Engine.Coordinator {
             return new TaskEnding.NoVerdict(
                     NoVerdictException.Reason.OVER_BUDGET, "its counterexamples are too long for the cluster to store");
         }
-        Work work = answer.outcome().work();
-        return new TaskEnding.Answered(work.exploredStates() + work.resumedStates(), packed);
+        return new TaskEnding.Answered(answer.outcome().work().exploredStates(), packed);
     }
 
-    /** States that only moved to another group were explored like any others. */
+    /** States that only moved to another group do not count as resumed. */
     private static Answer withoutResumption(Answer answer) {
         Outcome outcome = answer.outcome();
         long moved = outcome.work().resumedStates();
-        Work work = outcome.work().plus(new Work(moved, 0, 0, 0, -moved, 0));
+        Work work = outcome.work().plus(new Work(0, 0, 0, 0, -moved, 0));
         return new Answer(
                 new Outcome(outcome.complete(), outcome.shares(), outcome.witnesses(), work),
                 answer.source(),

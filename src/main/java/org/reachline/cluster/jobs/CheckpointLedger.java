@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,10 +23,11 @@ import org.reachline.explore.CheckpointLog;
 public final class CheckpointLedger {
     private static final String PREFIX = "checkpoints/";
 
-    /** A run's entries, newest first, and the attempt that committed the newest. */
-    record Log(long attempt, List<byte[]> entries) {
-        static final Log EMPTY = new Log(0, List.of());
-    }
+    /** The attempt that committed a checkpoint, the size of its group, and about how many states it had stored. */
+    public record Mark(long attempt, int cores, long states) {}
+
+    /** A run's entries, newest first, and the mark of the newest. */
+    record Log(Mark mark, List<byte[]> entries) {}
 
     private final Catalog.Lead lead;
     private final Map<String, Log> logs = new LinkedHashMap<>();
@@ -42,20 +44,24 @@ public final class CheckpointLedger {
     }
 
     public List<byte[]> entries(String run) {
-        return logs.getOrDefault(run, Log.EMPTY).entries();
+        return Optional.ofNullable(logs.get(run)).map(Log::entries).orElse(List.of());
+    }
+
+    public Optional<Mark> newest(String run) {
+        return Optional.ofNullable(logs.get(run)).map(Log::mark);
     }
 
     /** Tells whether a later attempt than this one has committed. */
     public boolean superseded(String run, long attempt) {
-        return logs.getOrDefault(run, Log.EMPTY).attempt() > attempt;
+        return newest(run).filter(mark -> mark.attempt() > attempt).isPresent();
     }
 
     /** Adds an entry of the run's current attempt. A repeated entry is kept once. */
-    public CompletableFuture<Void> commit(String run, long attempt, byte[] entry) {
-        checkState(!superseded(run, attempt), "attempt %s of %s is stale", attempt, run);
+    public CompletableFuture<Void> commit(String run, Mark mark, byte[] entry) {
+        checkState(!superseded(run, mark.attempt()), "attempt %s of %s is stale", mark.attempt(), run);
         Stream<byte[]> older = entries(run).stream().filter(other -> !Arrays.equals(other, entry));
         Log log = new Log(
-                attempt,
+                mark,
                 Stream.concat(Stream.of(entry), older).limit(CheckpointLog.KEPT).toList());
         logs.put(run, log);
         return lead.write(Map.of(PREFIX + run, Records.write(log)), Set.of());

@@ -35,20 +35,16 @@ public final class Desk {
     private final Lead lead;
     private final JobLedger ledger;
     private final Catalog.Lead catalog;
-    private final Supplier<List<Peer>> catalogMembers;
+
     private final Scheduler scheduler;
     private final Runnable onAdmission;
 
-    Desk(
-            Lead lead,
-            Catalog.Lead catalog,
-            Supplier<List<Peer>> catalogMembers,
-            Scheduler scheduler,
-            Runnable onAdmission) {
+    Desk(Lead lead, Catalog.Lead catalog, Scheduler scheduler, Runnable onAdmission) {
+
         this.lead = lead;
         this.ledger = lead.jobs();
         this.catalog = catalog;
-        this.catalogMembers = catalogMembers;
+
         this.scheduler = scheduler;
         this.onAdmission = onAdmission;
     }
@@ -105,7 +101,7 @@ public final class Desk {
     public CompletableFuture<ClusterStatus> status() {
         return confirmed(() -> new ClusterStatus(
                 lead.self().name(),
-                catalogMembers.get().stream().map(Peer::name).toList(),
+                lead.catalogMembers().get().stream().map(Peer::name).toList(),
                 scheduler.nodes(),
                 scheduler.backlog(),
                 scheduler.progress()));

@@ -31,7 +31,7 @@ public final class Leader {
     private static final long HOUSEKEEPING_MILLIS = 500;
 
     private final Lead lead;
-    private final Supplier<List<Peer>> catalogMembers;
+
     private final Scheduler scheduler;
     private final Sessions sessions;
     private final Desk desk;
@@ -46,11 +46,12 @@ public final class Leader {
             LedgerLimits limits,
             MeterRegistry meters) {
         JobLedger jobs = new JobLedger(catalog, environment, limits);
-        this.lead = new Lead(self, catalog.term(), environment, jobs, new CheckpointLedger(catalog), meters);
-        this.catalogMembers = catalogMembers;
+        this.lead = new Lead(
+                self, catalog.term(), catalogMembers, environment, jobs, new CheckpointLedger(catalog), meters);
+
         this.scheduler = new Scheduler(lead);
         this.sessions = new Sessions(lead, scheduler);
-        this.desk = new Desk(lead, catalog, catalogMembers, scheduler, () -> changed = true);
+        this.desk = new Desk(lead, catalog, scheduler, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();
         Gauges.register(scheduler, meters);
     }
@@ -84,14 +85,15 @@ public final class Leader {
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             lead.jobs().forgetOldJobs();
-            sessions.publish(new Order.Directory(catalogMembers.get(), storeNodes()));
+            sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes()));
         }
     }
 
     /** Chooses by a hash of the name, so that the choice outlasts restarts and changes little as nodes come and go. */
     private List<Peer> storeNodes() {
         SortedMap<Long, Peer> byHash = new TreeMap<>();
-        sessions.peers()
+        scheduler
+                .backgroundNodes()
                 .forEach(peer -> byHash.put(
                         Hashing.farmHashFingerprint64()
                                 .hashString(peer.name(), UTF_8)

@@ -75,10 +75,6 @@ final class Sessions {
         this.lookedMillis = environment.nowMillis();
     }
 
-    List<Peer> peers() {
-        return byNumber.values().stream().map(session -> session.peer).toList();
-    }
-
     void offer(Packet.Seek seek) {
         if (!byNumber.containsKey(seek.session())) {
             environment.send(seek.worker(), new Packet.Offer(lead.self(), seek.session(), ++lastNumber));

@@ -16,9 +16,9 @@ record NodeShare(int threads, long memoryBytes) {
     private static final long SPARE_HEAP_BYTES = 1 << 30;
 
     /** A larger heap would need wide pointers. */
-private static final long LARGEST_HEAP_BYTES = 30L << 30;
+    private static final long LARGEST_HEAP_BYTES = 30L << 30;
 
-static NodeShare of(Layout layout) {
+    static NodeShare of(Layout layout) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long fairBytes =
@@ -32,6 +32,9 @@ static NodeShare of(Layout layout) {
     /** Returns the flags that make a JVM size itself for this share and not for the machine. */
     String javaOptions() {
         return "-XX:ActiveProcessorCount=%d -Xms32m -Xmn%dm -Xmx%dm"
-                .formatted(threads, Math.min(24, 8 + 8 * threads), Math.min(memoryBytes + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES) >> 20);
+                .formatted(
+                        threads,
+                        Math.min(24, 8 + 8 * threads),
+                        Math.min(memoryBytes + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES) >> 20);
     }
 }

@@ -10,7 +10,7 @@ public sealed interface TaskEnding {
         return 0;
     }
 
-    /** The task has this many states and this {@link Answer}. */
+    /** Exploring this many states gave this {@link Answer}. */
     record Answered(long states, Packed answer) implements TaskEnding {
         @Override
         public int size() {

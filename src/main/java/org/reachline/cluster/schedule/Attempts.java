@@ -94,8 +94,10 @@ final class Attempts {
 
     void commit(Attempt attempt, Report.Commit commit) {
         attempt.run.setbacks.checkpointed();
+        CheckpointLedger.Mark mark =
+                new CheckpointLedger.Mark(attempt.number, attempt.cores, attempt.progress.states());
         environment.when(
-                checkpoints.commit(attempt.run.name(), attempt.number, commit.entry()),
+                checkpoints.commit(attempt.run.name(), mark, commit.entry()),
                 _ -> attempt.coordinator().send(new Order.Committed(attempt.number, commit.index())),
                 failure -> LOG.debug("A write of a checkpoint failed", failure));
     }
@@ -189,6 +191,7 @@ final class Attempts {
     private void release(Attempt attempt, List<Seat> told) {
         byNumber.remove(attempt.number);
         attempt.leaveSeats();
+        attempt.run.formerHosts = attempt.seats.stream().map(Seat::host).toList();
         attempt.run.seenStates = Math.max(attempt.run.seenStates, attempt.progress.states());
         told.forEach(seat -> seat.host().send(new Order.DropAttempt(attempt.run.name(), attempt.number)));
     }

@@ -55,7 +55,7 @@ final class Dispatcher {
                 waiting.pause(run, nowMillis + PATIENCE_MILLIS);
                 continue;
             }
-            List<Seat> seats = place(run, Placement.inTurn(usable, run.setbacks.turn()), nowMillis);
+            List<Seat> seats = place(run, Placement.preferredBy(run, usable), nowMillis);
             if (seats.isEmpty()) {
                 blockedSinceMillis = OptionalLong.of(blockedSinceMillis.orElse(nowMillis));
                 return;
@@ -79,8 +79,7 @@ final class Dispatcher {
             int nodes = Math.min(
                     run.spread(),
                     run.setbacks.any() ? fleet.withDisk().size() : fleet.all().size());
-            return Placement.onExactly(
-                    Placement.inTurn(fleet.responsive(nowMillis), run.setbacks.turn()), nodes, wholeNodes > 0);
+            return Placement.onExactly(Placement.preferredBy(run, fleet.responsive(nowMillis)), nodes, wholeNodes > 0);
         }
         if (hosts.stream().noneMatch(host -> host.freeCores() > 0)) {
             return List.of();

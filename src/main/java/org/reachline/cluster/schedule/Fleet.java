@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,18 +14,40 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.transport.Peer;
 
-/** The workers in session, and which of them may be given work. */
+/**
+ * The workers in session, and which of them may be given work. Every request passes through the catalog's members, so
+ * they are the last to get any, and the larger the cluster the less they get.
+ */
 final class Fleet {
-    /** From this many nodes on, the leader does nothing but lead. */
+    /** From this many nodes on, members drive no jobs and hold no part of the store. */
+    private static final int SPARED_MEMBERS_NODES = 12;
+
+    /** From this many nodes on, the leader takes no tasks either. */
     private static final int DEDICATED_LEADER_NODES = 24;
+
+    /** From this many nodes on, no member does. */
+    private static final int DEDICATED_MEMBERS_NODES = 200;
 
     private static final int SPARES = 3;
 
     private final String leader;
     private final SortedMap<String, Host> hosts = new TreeMap<>();
 
+    private Set<String> catalog = Set.of();
+
     Fleet(String leader) {
         this.leader = leader;
+    }
+
+    void setCatalog(List<Peer> members) {
+        catalog = members.stream().map(Peer::name).collect(Collectors.toSet());
+    }
+
+    /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
+    List<Host> offCatalog(Collection<Host> candidates) {
+        return candidates.stream()
+                .filter(host -> hosts.size() < SPARED_MEMBERS_NODES || !isMember(host))
+                .toList();
     }
 
     void add(Host host) {
@@ -52,6 +75,7 @@ final class Fleet {
     List<Host> usable(long nowMillis) {
         return withDisk().stream()
                 .filter(host -> works(host) && host.responsive(nowMillis))
+                .sorted(Comparator.comparing(this::isMember))
                 .toList();
     }
 
@@ -82,6 +106,13 @@ final class Fleet {
     }
 
     private boolean works(Host host) {
-        return hosts.size() < DEDICATED_LEADER_NODES || !host.peer().name().equals(leader);
+        boolean leads = host.peer().name().equals(leader);
+        return leads
+                ? hosts.size() < DEDICATED_LEADER_NODES
+                : hosts.size() < DEDICATED_MEMBERS_NODES || !isMember(host);
+    }
+
+    private boolean isMember(Host host) {
+        return catalog.contains(host.peer().name());
     }
 }

@@ -1,6 +1,8 @@
 package org.reachline.cluster.schedule;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.function.Supplier;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.protocol.Environment;
@@ -10,6 +12,7 @@ import org.reachline.transport.Peer;
 public record Lead(
         Peer self,
         long term,
+        Supplier<List<Peer>> catalogMembers,
         Environment environment,
         JobLedger jobs,
         CheckpointLedger checkpoints,

@@ -3,7 +3,9 @@ package org.reachline.cluster.schedule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Chooses the nodes of an attempt. An empty list of seats means that there is no room yet. */
@@ -54,13 +56,18 @@ final class Placement {
         return seats.size() == nodes ? seats : List.of();
     }
 
-    /** Returns the hosts in their steady order, which keeps work on warm nodes, or in another after each failure. */
-    static List<Host> inTurn(List<Host> hosts, int turn) {
-        if (turn == 0) {
+    /** Puts a run's former hosts first, or tries another order each time that it fails again. */
+    static List<Host> preferredBy(Run run, List<Host> hosts) {
+        if (run.formerHosts.isEmpty()) {
             return hosts;
         }
-        List<Host> shuffled = new ArrayList<>(hosts);
-        Collections.shuffle(shuffled, new SplittableRandom(turn));
-        return shuffled;
+        List<Host> ordered = new ArrayList<>(hosts);
+        if (run.setbacks.turn() == 0) {
+            Set<Host> former = new HashSet<>(run.formerHosts);
+            ordered.sort(Comparator.comparing(host -> !former.contains(host)));
+        } else {
+            Collections.shuffle(ordered, new SplittableRandom(run.setbacks.turn()));
+        }
+        return ordered;
     }
 }

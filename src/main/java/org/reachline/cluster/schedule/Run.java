@@ -2,8 +2,10 @@ package org.reachline.cluster.schedule;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
@@ -34,6 +36,9 @@ final class Run {
 
     long queuedMillis;
 
+    /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
+    List<Host> formerHosts = List.of();
+
     Run(TaskSpec spec, long sequence) {
         this.spec = spec;
         this.sequence = sequence;
@@ -48,6 +53,14 @@ final class Run {
             frontier += progress.frontier();
         }
         return new Progress(states, frontier);
+    }
+
+    /** Takes up a run that has checkpoints from the time of an earlier leader. */
+    void inherit(CheckpointLedger.Mark mark) {
+        attempted = true;
+        seenStates = mark.states();
+        promisedCores = mark.cores();
+        setbacks.inherit();
     }
 
     String name() {

@@ -34,10 +34,7 @@ final class Runs {
         Run run = byName.computeIfAbsent(spec.run(), _ -> {
             Run created = new Run(spec, nextSequence++);
             created.queuedMillis = nowMillis;
-            created.attempted = !checkpoints.entries(spec.run()).isEmpty();
-            if (created.attempted) {
-                created.setbacks.inherit();
-            }
+            checkpoints.newest(spec.run()).ifPresent(created::inherit);
             waiting.add(created);
             return created;
         });

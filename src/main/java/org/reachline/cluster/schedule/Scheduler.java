@@ -12,6 +12,7 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
 
 /**
  * Turns the workers' reports into orders, during one lead. One thread uses it.
@@ -98,7 +99,7 @@ public final class Scheduler {
         waiting.wake(now());
         if (!takingOver && (drivers.undriven() > 0 || waiting.size() > 0)) {
             List<Host> usable = fleet.usable(now());
-            drivers.dispatch(usable, lead.environment().wallMillis());
+            drivers.dispatch(fleet.offCatalog(usable), lead.environment().wallMillis());
             dispatcher.dispatch(usable, now());
             trials.start(usable);
         }
@@ -110,6 +111,7 @@ public final class Scheduler {
             takeover.release().forEach(held -> handleAttempt(held.host(), held.report()));
             takingOver = false;
         }
+        fleet.setCatalog(lead.catalogMembers().get());
         dispatcher.weigh(runs.all());
         trials.review(now());
         preemption.endOverdueSuspensions(now());
@@ -134,6 +136,11 @@ public final class Scheduler {
 
     public Progress progress() {
         return Run.total(runs.all());
+    }
+
+    /** Returns the nodes that can take on a lasting duty without slowing the catalog. */
+    public List<Peer> backgroundNodes() {
+        return fleet.offCatalog(fleet.all()).stream().map(Host::peer).toList();
     }
 
     public List<ClusterStatus.NodeStatus> nodes() {

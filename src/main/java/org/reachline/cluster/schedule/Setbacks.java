@@ -72,9 +72,9 @@ final class Setbacks {
         return spent > 0;
     }
 
-    /** Changes with each failure, so that the next attempt can start from other nodes. */
+    /** Is 0 until failures repeat, and then changes with each, so that the next attempt can try other nodes. */
     int turn() {
-        return spent;
+        return sinceCheckpoint > 1 ? spent : 0;
     }
 
     long retryAtMillis() {

@@ -3,10 +3,9 @@ package org.reachline.cluster.node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Order;
@@ -23,15 +22,17 @@ final class FenceWatch {
 
     private record RunInTerm(String run, long term) {}
 
-    /** The part of a checkpoint record that is read here. */
-    record Checkpoints(long attempt, List<byte[]> entries) {}
+    private record AnswerInTerm(long attempt, long term) {}
+
+    /** A run's record in the catalog. */
+    record Checkpoints(CheckpointLedger.Mark mark, List<byte[]> entries) {}
 
     private static final String CHECKPOINTS = "checkpoints/";
 
     final List<String> breaches = new ArrayList<>();
     private final SimulatedTime time;
     private final Map<RunInTerm, Started> latest = new HashMap<>();
-    private final Set<Long> accepted = new HashSet<>();
+    private final Map<AnswerInTerm, Boolean> arrivedInTime = new HashMap<>();
 
     FenceWatch(SimulatedTime time) {
         this.time = time;
@@ -48,9 +49,20 @@ final class FenceWatch {
             } else if (order instanceof Order.Reply(var _, String run, TaskEnding.Answered answered, var _)) {
                 long attempt =
                         answered.answer().unpack(SimulatedAttempt.Count.class).attempt();
-                if (accepted.add(attempt)) {
-                    check("an answer", new RunInTerm(run, term), attempt);
+                if (!arrivedInTime.getOrDefault(new AnswerInTerm(attempt, term), false)) {
+                    breaches.add("the answer of attempt " + attempt + " at " + run
+                            + " was accepted after a later one began");
                 }
+            }
+        }
+    }
+
+    /** Notes which answers reach a leader before it replaces their attempt. It may pass those on at any later time. */
+    void arriving(Frame<Report> frame) {
+        for (Report report : frame.messages()) {
+            if (report instanceof Report.AttemptEnded ended) {
+                boolean inTime = !replaced(new RunInTerm(ended.run(), termOf(frame)), ended.attempt());
+                arrivedInTime.putIfAbsent(new AnswerInTerm(ended.attempt(), termOf(frame)), inTime);
             }
         }
     }
@@ -61,10 +73,10 @@ final class FenceWatch {
                 byte[] newest = Cbor.read(Arrays.copyOfRange(value, 1, value.length), Checkpoints.class)
                         .entries()
                         .getFirst();
-                check(
-                        "a checkpoint",
-                        new RunInTerm(key.substring(CHECKPOINTS.length()), term),
-                        Cbor.read(newest, SimulatedAttempt.Count.class).attempt());
+                long attempt = Cbor.read(newest, SimulatedAttempt.Count.class).attempt();
+                if (replaced(new RunInTerm(key.substring(CHECKPOINTS.length()), term), attempt)) {
+                    breaches.add("a checkpoint of attempt " + attempt + " was accepted after a later one began");
+                }
             }
         });
     }
@@ -91,12 +103,9 @@ final class FenceWatch {
                 .attempt();
     }
 
-    private void check(String what, RunInTerm run, long attempt) {
+    private boolean replaced(RunInTerm run, long attempt) {
         Started newest = latest.get(run);
-        if (newest != null && newest.attempt() > attempt && newest.step() < time.steps()) {
-            breaches.add(
-                    what + " of attempt " + attempt + " was accepted after attempt " + newest.attempt() + " began");
-        }
+        return newest != null && newest.attempt() > attempt && newest.step() < time.steps();
     }
 
     private static long termOf(Frame<?> frame) {

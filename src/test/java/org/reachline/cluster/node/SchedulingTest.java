@@ -24,7 +24,7 @@ class SchedulingTest {
         SimulatedClient client = cluster.submit("ann", NO_REUSE, tasks(0, 1, 2e9));
         cluster.finish(HOUR_MILLIS);
         SimulatedAttempt last = cluster.attempts.getLast();
-        assertThat(last.spec.members()).hasSize(399);
+        assertThat(last.spec.members()).hasSize(400 - cluster.members.size());
         assertThat(last.startedMillis - client.submittedMillis).isLessThan(1_100);
         assertThat(last.spec.afterFailure()).isFalse();
     }
@@ -170,13 +170,23 @@ class SchedulingTest {
     }
 
     @Test
+    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
+        cluster.time.pass(15_000);
+        int before = cluster.attempts.size();
+        cluster.node(cluster.catalog.leader()).crash();
+        cluster.time.pass(8_000);
+        assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
+        assertThat(cluster.attempts.get(before).resumedStates).isGreaterThan(50_000_000);
+    }
+
+    @Test
     void theLossOfADriverLosesNoAnswer() {
         Simulation cluster = Simulation.settled(4);
-        cluster.catalog.elect(cluster.members.getLast());
-        cluster.time.pass(10_000);
         cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 1e3), SimulatedTask.of(1, 1e8)));
         cluster.time.pass(5_000);
-        cluster.nodes.getFirst().crash();
+        cluster.nodes.getLast().crash();
         cluster.finish(HOUR_MILLIS);
         assertThat(attemptsAt(cluster, 0)).hasSize(1);
     }

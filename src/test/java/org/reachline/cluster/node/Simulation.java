@@ -107,7 +107,12 @@ final class Simulation {
     }
 
     private void deliver(SimulatedNode.Life to, Packet packet) {
-        to.execute(() -> to.roles.receive(fenced ? packet : fence.disguise(packet)));
+        to.execute(() -> {
+            if (packet instanceof Packet.Reports reports) {
+                fence.arriving(reports.frame());
+            }
+            to.roles.receive(fenced ? packet : fence.disguise(packet));
+        });
     }
 
     private void holdElections() {

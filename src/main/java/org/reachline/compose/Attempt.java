@@ -1,8 +1,8 @@
 package org.reachline.compose;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -10,54 +10,67 @@ import org.reachline.compose.layout.ComponentLayouts;
 import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.PlaceLayouts;
-import org.reachline.model.Instance;
-import org.reachline.space.Spaces;
-import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
-/** One run of the composer on one task. */
+/** One try at a task, with its levels in the preferred order or upside down. It holds memory only while it runs. */
 final class Attempt {
     private static final BigInteger MAX_REPORTED = BigInteger.valueOf(Long.MAX_VALUE);
 
-    private final Budget budget;
+    private final Consumer<Attempt> poll;
+    private final Workshop workshop;
     private final Meter meter;
-    private final List<ComponentUse> components = new ArrayList<>();
-    private @Nullable Reachability reachability;
+    private @Nullable Reachability searching;
     private long statesKnown;
     private long nextEstimate;
 
-    Attempt(List<MemoryPool> pools, Budget budget) {
-        this.budget = budget;
-        meter = new Meter(pools, this::poll);
+    /** {@code poll} is called about every millisecond, and may block or throw. */
+    Attempt(Workshop workshop, Consumer<Attempt> poll) {
+        this.workshop = workshop;
+        this.poll = poll;
+        meter = new Meter(workshop.pools(), this::poll);
     }
 
-    Composition run(Task task, Spaces spaces) {
+    long work() {
+        return meter.work();
+    }
+
+    long statesKnown() {
+        return statesKnown;
+    }
+
+    /** Whether it is looking for the reachable moments, which is where the order of levels can go badly wrong. */
+    boolean searching() {
+        return searching != null;
+    }
+
+    /** Returns an outcome whose work holds only the explored states. */
+    Outcome run(Task task, boolean upsideDown, ComponentLayouts.Observer observer) {
+        Tuning tuning = workshop.tuning();
         try (meter) {
-            budget.poll(0);
             List<Layout> layouts = PlaceLayouts.of(task.model(), meter)
                     .map(List::of)
-                    .orElseGet(() -> ComponentLayouts.of(task.model(), spaces, meter, this::used));
+                    .orElseGet(() ->
+                            ComponentLayouts.of(task.model(), workshop.spaces(), tuning.grain(), meter, observer));
             long t0 = System.nanoTime();
-            SymbolicTask symbolic = new SymbolicTask(task, layouts, meter);
-            Reachability found = new Reachability(symbolic);
-            reachability = found;
-            found.run();
+            SymbolicTask symbolic = new SymbolicTask(
+                    task,
+                    upsideDown ? layouts.stream().map(Layout::reversed).toList() : layouts,
+                    new Forest(meter, tuning.tidyBytes()));
+            Reachability reachability = new Reachability(symbolic);
+            searching = reachability;
+            reachability.run();
+            searching = null;
+            estimate(reachability);
             long t1 = System.nanoTime();
-            estimate(found);
-            reachability = null;
             List<Share> shares = symbolic.modes.stream()
-                    .map(mode -> Census.of(symbolic, mode, found))
+                    .map(mode -> Census.of(symbolic, mode, reachability))
                     .toList();
             long t2 = System.nanoTime();
-            List<Target> reachable = symbolic.modes.stream()
-                    .flatMap(mode -> Target.all(symbolic, mode).stream()
-                            .filter(target -> target.select().applyAsInt(found.moments(mode)) != Forest.EMPTY))
-                    .toList();
-            List<Witness> witnesses = WitnessSearch.find(symbolic, reachable);
+            List<Witness> witnesses = new WitnessSearch(symbolic, reachability, tuning.witnessHeadStartWork()).find();
             if (Boolean.getBoolean("t"))
                 System.err.printf(
                         "[reach %d census %d witness %d work %dk] ",
@@ -65,33 +78,24 @@ final class Attempt {
                         (t2 - t1) / 1000000,
                         (System.nanoTime() - t2) / 1000000,
                         meter.work() / 1000);
-            return new Composition(new Outcome(true, shares, witnesses, work(layouts)), List.copyOf(components));
+            long explored = layouts.stream()
+                    .flatMap(layout -> layout.levels().stream())
+                    .mapToLong(Level::exploredStates)
+                    .sum();
+            return new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0));
         }
-    }
-
-    private void used(int configuration, Instance instance, boolean built) {
-        components.add(new ComponentUse(configuration, instance.path(), built));
-        budget.used(components.getLast());
-    }
-
-    private Work work(List<Layout> layouts) {
-        long built = components.stream().filter(ComponentUse::built).count();
-        long explored = layouts.stream()
-                .flatMap(layout -> layout.levels().stream())
-                .mapToLong(Level::exploredStates)
-                .sum();
-        return new Work(explored, built, components.size() - built, 0, 0, 0);
     }
 
     private void poll() {
-        if (reachability != null && meter.work() >= nextEstimate) {
-            estimate(reachability);
+        if (searching != null && meter.work() >= nextEstimate) {
+            estimate(searching);
         }
-        budget.poll(statesKnown);
+        poll.accept(this);
     }
 
-    private void estimate(Reachability found) {
+    private void estimate(Reachability reachability) {
         nextEstimate = meter.work() + meter.work() / 4;
-        statesKnown = Math.max(statesKnown, found.known().min(MAX_REPORTED).longValueExact());
+        statesKnown =
+                Math.max(statesKnown, reachability.known().min(MAX_REPORTED).longValueExact());
     }
 }

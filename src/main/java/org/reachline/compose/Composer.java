@@ -13,12 +13,15 @@ import org.reachline.task.Task;
  * serves a whole process, and all its compositions together keep within a share of the heap.
  */
 public final class Composer {
-    private final Spaces spaces;
-    private final List<MemoryPool> pools;
+    private final Workshop workshop;
 
     public Composer(Store store, MemoryPool memory) {
-        spaces = new Spaces(store);
-        pools = List.of(memory, new MemoryPool(Runtime.getRuntime().maxMemory() / 2));
+        this(store, memory, Tuning.DEFAULT);
+    }
+
+    Composer(Store store, MemoryPool memory, Tuning tuning) {
+        MemoryPool heap = new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
+        workshop = new Workshop(new Spaces(store), List.of(memory, heap), tuning);
     }
 
     /**
@@ -29,7 +32,7 @@ public final class Composer {
      */
     public Composition compose(Task task, Budget budget) {
         try {
-            return new Attempt(pools, budget).run(task, spaces);
+            return new Contest(task, workshop, budget).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,

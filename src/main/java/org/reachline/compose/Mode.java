@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Saturation;
 import org.reachline.compose.layout.Layout;
@@ -19,6 +20,7 @@ record Mode(
         Layout layout,
         Dynamics dynamics,
         Saturation saturation,
+        BackwardSaturation backward,
         Relation still,
         FormulaFilters filters) {
     int[] declared() {

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Counter;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Images;
-import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.diagram.Saturation;
@@ -30,8 +30,8 @@ final class SymbolicTask {
     final List<Mode> modes = new ArrayList<>();
     final List<Passage> passages = new ArrayList<>();
 
-    SymbolicTask(Task task, List<Layout> layouts, Meter meter) {
-        forest = new Forest(meter);
+    SymbolicTask(Task task, List<Layout> layouts, Forest forest) {
+        this.forest = forest;
         images = new Images(forest);
         counter = new Counter(forest);
         relations = new Relations(forest);
@@ -39,7 +39,7 @@ final class SymbolicTask {
         Model model = task.model();
         for (Layout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());
-            Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, meter);
+            Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, forest.meter);
             Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
             modes.add(new Mode(
                     modes.size(),
@@ -47,14 +47,15 @@ final class SymbolicTask {
                     layout,
                     dynamics,
                     saturation,
+                    new BackwardSaturation(forest, dynamics.stepsByLevel()),
                     relations.unchanging(dynamics.tick(), _ -> true),
                     new FormulaFilters(layout, relations)));
         }
         for (Switch change : model.switches()) {
             Optional<Carry> carry = change.target() == Switch.OUTSIDE
                     ? Optional.empty()
-                    : Optional.of(new Carry(
-                            change, layouts.get(change.source()), layouts.get(change.target()), forest, relations));
+                    : Optional.of(
+                            new Carry(change, layouts.get(change.source()), layouts.get(change.target()), forest));
             Relation guard = modes.get(change.source()).filters().of(change.guard());
             passages.add(new Passage(passages.size(), change.source(), change.target(), guard, carry));
         }
@@ -84,6 +85,11 @@ final class SymbolicTask {
      */
     int stuck(Mode mode, int moments) {
         return mode.saturation().blocked(images.image(moments, mode.still()));
+    }
+
+    /** Returns those of some moments from which a switch within the task leads to any of the targets. */
+    int uncross(Passage passage, int moments, int targets) {
+        return images.image(passage.carry().orElseThrow().sources(moments, targets), passage.guard());
     }
 
     /** Returns a root for each configuration. */

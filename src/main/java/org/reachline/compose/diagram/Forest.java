@@ -17,13 +17,14 @@ public final class Forest {
     /** The set of the one vector that has no values. */
     public static final int UNIT = 1;
 
-    private static final long TIDY_FROM_BYTES = Long.getLong("tb", 32) << 20;
     private static final int GARBAGE_RATIO = 4;
+    private static final int CHECKS_PER_TIDY = 32;
 
     public final Meter meter;
     final ResultCache cache;
     Nodes nodes;
 
+    private final long tidyBytes;
     private final int union;
     private final int intersection;
     private final int difference;
@@ -61,7 +62,9 @@ public final class Forest {
         }
     }
 
-    public Forest(Meter meter) {
+    /** Makes a forest that drops nothing while it is below {@code tidyBytes} and memory is plentiful. */
+    public Forest(Meter meter, long tidyBytes) {
+        this.tidyBytes = tidyBytes;
         this.meter = meter;
         cache = new ResultCache(meter);
         nodes = new Nodes(meter);
@@ -129,9 +132,9 @@ public final class Forest {
         if (bytes < nextTidyBytes) {
             return;
         }
-        nextTidyBytes = bytes + (1 << 20);
+        nextTidyBytes = bytes + tidyBytes / CHECKS_PER_TIDY;
         boolean cramped = bytes > 2 * liveBytes && 4 * bytes > meter.headroom();
-        if (cramped || bytes > Math.max(TIDY_FROM_BYTES, GARBAGE_RATIO * liveBytes)) {
+        if (cramped || bytes > Math.max(tidyBytes, GARBAGE_RATIO * liveBytes)) {
             Nodes old = nodes;
             nodes = new Nodes(meter);
             roots.forEach(root -> root.set(rescue(old, root.get())));

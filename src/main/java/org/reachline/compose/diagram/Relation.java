@@ -18,7 +18,8 @@ public final class Relation {
     static final int CLOSED_IMAGE = 2;
     static final int COUNT = 3;
     static final int CLOSURE = 4;
-    static final int OPERATIONS = 5;
+    static final int CLOSED_SOURCES = 5;
+    static final int OPERATIONS = 6;
 
     private static final @Nullable Arc[] NOTHING_KNOWN = {};
 

@@ -10,7 +10,8 @@ public final class Reshaping {
     private final Forest forest;
     private final List<Carried> carried;
     private final int targetLength;
-    private final int operation;
+    private final int forward;
+    private final int backward;
 
     /** A level that survives, with the translation of its values. */
     public record Carried(int source, int target, IntUnaryOperator translation) {}
@@ -25,11 +26,17 @@ public final class Reshaping {
         this.forest = forest;
         this.carried = List.copyOf(carried);
         this.targetLength = targetLength;
-        operation = forest.cache.newOperations(1);
+        forward = forest.cache.newOperations(1);
+        backward = forest.cache.newOperations(1);
     }
 
     public int image(int set) {
         return set == Forest.EMPTY ? set : pad(image(set, 0, 0), 0);
+    }
+
+    /** Returns the vectors of a set that are mapped to any of the targets. */
+    public int sources(int set, int targets) {
+        return sources(set, 0, 0, unpad(targets, 0));
     }
 
     /** Returns the image below the new levels that precede carried level number {@code index}. */
@@ -37,7 +44,7 @@ public final class Reshaping {
         if (index == carried.size()) {
             return Forest.UNIT;
         }
-        int result = forest.cache.get(operation, set, 0);
+        int result = forest.cache.get(forward, set, 0);
         if (result != ResultCache.MISSING) {
             return result;
         }
@@ -57,16 +64,53 @@ public final class Reshaping {
             }
             result = forest.finish(builder);
         }
-        return forest.cache.put(operation, set, 0, result);
+        return forest.cache.put(forward, set, 0, result);
+    }
+
+    private int sources(int set, int level, int index, int targets) {
+        if (set == Forest.EMPTY || targets == Forest.EMPTY) {
+            return Forest.EMPTY;
+        }
+        if (index == carried.size()) {
+            return set;
+        }
+        int known = forest.cache.get(backward, set, targets);
+        if (known != ResultCache.MISSING) {
+            return known;
+        }
+        Nodes nodes = forest.nodes;
+        Carried next = carried.get(index);
+        NodeBuilder result = forest.open();
+        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+            int value = nodes.value(edge);
+            if (level < next.source()) {
+                result.add(value, sources(nodes.child(edge), level + 1, index, targets));
+            } else {
+                int rest = unpad(nodes.childAt(targets, next.translation().applyAsInt(value)), index + 1);
+                result.add(value, sources(nodes.child(edge), level + 1, index + 1, rest));
+            }
+        }
+        return forest.cache.put(backward, set, targets, forest.finish(result));
     }
 
     private int pad(int set, int index) {
-        int from = index == 0 ? 0 : carried.get(index - 1).target() + 1;
-        int to = index == carried.size() ? targetLength : carried.get(index).target();
         int padded = set;
-        for (int level = from; level < to; level++) {
+        for (int left = newLevelsBefore(index); left > 0; left--) {
             padded = forest.nodes.make(new int[] {0, padded}, 0, 2);
         }
         return padded;
+    }
+
+    private int unpad(int set, int index) {
+        int rest = set;
+        for (int left = newLevelsBefore(index); left > 0; left--) {
+            rest = forest.nodes.childAt(rest, 0);
+        }
+        return rest;
+    }
+
+    private int newLevelsBefore(int index) {
+        int from = index == 0 ? 0 : carried.get(index - 1).target() + 1;
+        return (index == carried.size() ? targetLength : carried.get(index).target()) - from;
     }
 }

@@ -25,15 +25,15 @@ import org.reachline.space.Spaces;
  * instances get the same grain and the same order in all configurations, so a switch maps level to level.
  */
 public final class ComponentLayouts {
-    private static final int MAX_COMPOSITE_STATES = Integer.getInteger("grain", 4_000);
-    private static final int MAX_BASIC_STATES = 4_000;
     private static final int WORK_PER_LOOK_UP = 1 << 14;
 
     private final Model model;
     private final Spaces spaces;
+    private final Grain grain;
     private final Meter meter;
     private final Observer observer;
     private final Kinship kinship;
+    private final TokenCeiling ceiling;
     private final List<List<Part>> families = new ArrayList<>();
 
     /** Hears of each instance that becomes a level. */
@@ -43,17 +43,19 @@ public final class ComponentLayouts {
 
     private record Part(Site site, Component component, Optional<Spaces.Found> found) {}
 
-    private ComponentLayouts(Model model, Spaces spaces, Meter meter, Observer observer) {
+    private ComponentLayouts(Model model, Spaces spaces, Grain grain, Meter meter, Observer observer) {
+        this.grain = grain;
         this.model = model;
         this.spaces = spaces;
         this.meter = meter;
         this.observer = observer;
         kinship = new Kinship(model);
+        ceiling = TokenCeiling.of(model);
     }
 
     /** Returns a layout for each configuration. */
-    public static List<Layout> of(Model model, Spaces spaces, Meter meter, Observer observer) {
-        return new ComponentLayouts(model, spaces, meter, observer).layouts();
+    public static List<Layout> of(Model model, Spaces spaces, Grain grain, Meter meter, Observer observer) {
+        return new ComponentLayouts(model, spaces, grain, meter, observer).layouts();
     }
 
     private List<Layout> layouts() {
@@ -89,7 +91,8 @@ public final class ComponentLayouts {
         List<Part> parts = new ArrayList<>();
         for (Site site : family) {
             Component component = cut(site.configuration(), List.of(site.instance()));
-            Optional<Spaces.Found> found = spaces.find(component, basic ? MAX_BASIC_STATES : MAX_COMPOSITE_STATES);
+            Optional<Spaces.Found> found =
+                    spaces.find(component, basic ? grain.maxBasicStates() : grain.maxCompositeStates());
             meter.spend(WORK_PER_LOOK_UP);
             if (found.isEmpty() && !basic) {
                 kinship.children(family).forEach(this::divide);
@@ -148,7 +151,7 @@ public final class ComponentLayouts {
         for (int family : order) {
             for (Part part : families.get(family)) {
                 if (part.site().configuration() == configuration) {
-                    levels.add(new ComponentLevel(part.component(), part.found(), meter));
+                    levels.add(new ComponentLevel(part.component(), part.found(), ceiling, meter));
                     if (Boolean.getBoolean("v"))
                         System.err.print(part.site().instance().path() + ":"
                                 + part.found().map(f -> f.space().size()).orElse(-1) + " ");
@@ -161,7 +164,7 @@ public final class ComponentLayouts {
         }
         if (Boolean.getBoolean("v")) System.err.println();
         if (levels.isEmpty()) {
-            levels.add(new ComponentLevel(cut(configuration, List.of()), Optional.empty(), meter));
+            levels.add(new ComponentLevel(cut(configuration, List.of()), Optional.empty(), ceiling, meter));
         } else if (levels.size() > Layout.MAX_LEVELS) {
             throw new SpaceLimitException("a configuration has more than " + Layout.MAX_LEVELS + " components");
         }

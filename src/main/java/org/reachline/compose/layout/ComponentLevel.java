@@ -20,12 +20,14 @@ public final class ComponentLevel implements Level {
 
     private final Component component;
     private final GrowingSpace space;
+    private final TokenCeiling ceiling;
     private final Meter meter;
     private final int reusedStates;
     private int chargedStates;
     private int chargedActions;
 
-    ComponentLevel(Component component, Optional<Spaces.Found> stored, Meter meter) {
+    ComponentLevel(Component component, Optional<Spaces.Found> stored, TokenCeiling ceiling, Meter meter) {
+        this.ceiling = ceiling;
         this.component = component;
         this.space = stored.map(known -> new GrowingSpace(component, known.space()))
                 .orElseGet(() -> new GrowingSpace(component));
@@ -46,6 +48,9 @@ public final class ComponentLevel implements Level {
 
     /** See {@link GrowingSpace#steps}. */
     public int[] steps(int value, BitSet possible) {
+        for (int tokens : state(value).marking()) {
+            ceiling.check(tokens);
+        }
         int[] steps = space.steps(value, possible);
         charge();
         return steps;

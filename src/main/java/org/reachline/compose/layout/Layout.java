@@ -9,9 +9,21 @@ public sealed interface Layout {
 
     List<? extends Level> levels();
 
+    Layout reversed();
+
     /** A level for each component. */
-    record OfComponents(List<ComponentLevel> levels) implements Layout {}
+    record OfComponents(List<ComponentLevel> levels) implements Layout {
+        @Override
+        public Layout reversed() {
+            return new OfComponents(levels.reversed());
+        }
+    }
 
     /** A level for each place of a net without time or events. */
-    record OfPlaces(List<PlaceLevel> levels) implements Layout {}
+    record OfPlaces(List<PlaceLevel> levels) implements Layout {
+        @Override
+        public Layout reversed() {
+            return new OfPlaces(levels.reversed());
+        }
+    }
 }

@@ -8,25 +8,34 @@ import java.util.stream.IntStream;
  * vertices to the centres of their edges, then moves them one by one. Deterministic, and bounded in work.
  */
 final class LinearOrder {
-    private static final int MAX_STARTS = Integer.getInteger("starts", 12);
+    private static final int MAX_STARTS = Integer.getInteger("starts", 6);
+    private static final int FEW_VERTICES = 10;
     private static final int PULLS = 20;
     private static final int REACH = 32;
     private static final long MAX_WORK = Long.getLong("ow", 4_000_000);
 
     private final Hypergraph graph;
-    private long workLeft = MAX_WORK;
+    private long workLeft;
 
-    private LinearOrder(Hypergraph graph) {
+    private LinearOrder(Hypergraph graph, long work) {
+        workLeft = work;
         this.graph = graph;
     }
 
     /** Returns the vertices from first to last. */
     static int[] of(Hypergraph graph) {
-        return new LinearOrder(graph).best();
+        return new LinearOrder(graph, MAX_WORK).best();
     }
 
     private int[] best() {
         Arrangement best = arrange(IntStream.range(0, graph.size).toArray());
+        if (graph.size > FEW_VERTICES && !Boolean.getBoolean("nocoarse")) {
+            Coarsening coarse = new Coarsening(graph);
+            if (coarse.size() < graph.size * 9 / 10) {
+                best = arrange(coarse.expand(new LinearOrder(coarse.graph(), workLeft / 2).best()));
+                sift(best);
+            }
+        }
         int starts = Math.min(graph.size, MAX_STARTS);
         for (int start = 0; start < starts && workLeft > 0; start++) {
             int[] order = graph.breadthFirst(start * graph.size / starts);

@@ -44,8 +44,9 @@ public final class PlaceLayouts {
         if (lean(order, edges) < 0 != Boolean.getBoolean("rev")) {
             Ints.reverse(order);
         }
+        TokenCeiling ceiling = TokenCeiling.of(model);
         return Optional.of(new Layout.OfPlaces(Arrays.stream(order)
-                .mapToObj(place -> new PlaceLevel(place, net.places().get(place).tokens(), meter))
+                .mapToObj(place -> new PlaceLevel(place, net.places().get(place).tokens(), ceiling, meter))
                 .toList()));
     }
 

@@ -13,11 +13,13 @@ public final class PlaceLevel implements Level {
     private static final int BYTES_PER_STATE = 80;
 
     private final int place;
+    private final TokenCeiling ceiling;
     private final Meter meter;
     private final List<Integer> tokens = new ArrayList<>();
     private final Map<Integer, Integer> values = new HashMap<>();
 
-    PlaceLevel(int place, int declaredTokens, Meter meter) {
+    PlaceLevel(int place, int declaredTokens, TokenCeiling ceiling, Meter meter) {
+        this.ceiling = ceiling;
         this.place = place;
         this.meter = meter;
         valueOf(declaredTokens);
@@ -28,7 +30,8 @@ public final class PlaceLevel implements Level {
     }
 
     public int valueOf(long count) {
-        if (count > Integer.MAX_VALUE || tokens.size() > MAX_STATES) {
+        ceiling.check(count);
+        if (tokens.size() > MAX_STATES) {
             throw new SpaceLimitException("a place takes too many values");
         }
         return values.computeIfAbsent((int) count, key -> {

@@ -10,10 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
-import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.Relation;
-import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.diagram.Reshaping;
 import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
@@ -22,12 +19,12 @@ import org.reachline.model.Switch;
 
 /** What a switch does to states: kept levels carry over, and the target's other levels start as declared. */
 public final class Carry {
-    private final Relations relations;
+
     private final Map<Integer, Reshaping.Carried> bySource = new TreeMap<>();
     private final Reshaping reshaping;
 
-    public Carry(Switch change, Layout source, Layout target, Forest forest, Relations relations) {
-        this.relations = relations;
+    public Carry(Switch change, Layout source, Layout target, Forest forest) {
+
         Map<Integer, Integer> origins = new HashMap<>();
         change.kept().forEach(kept -> origins.put(kept.target(), kept.source()));
         Map<Integer, Integer> sourceLevels = new HashMap<>();
@@ -62,22 +59,9 @@ public final class Carry {
         return reshaping.image(states);
     }
 
-    /** Returns a filter for the source states that lead to this target state. */
-    public Relation leadingTo(int[] target) {
-        int[] fresh = target.clone();
-        bySource.values().forEach(kept -> fresh[kept.target()] = 0);
-        if (Arrays.stream(fresh).anyMatch(value -> value != 0)) {
-            return relations.union(List.of());
-        }
-        Relation filter = Relation.IDENTITY;
-        for (int level = bySource.keySet().stream().reduce(-1, Math::max); level >= 0; level--) {
-            Reshaping.Carried kept = bySource.get(level);
-            Relation below = filter;
-            filter = relations.of(value -> kept == null || kept.translation().applyAsInt(value) == target[kept.target()]
-                    ? Arc.to(value, below)
-                    : Arc.END);
-        }
-        return filter;
+    /** Returns those of some source states that lead to any of the targets. */
+    public int sources(int states, int targets) {
+        return reshaping.sources(states, targets);
     }
 
     private static final class Translation implements IntUnaryOperator {

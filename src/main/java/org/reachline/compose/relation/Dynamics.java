@@ -2,7 +2,6 @@ package org.reachline.compose.relation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,15 +42,11 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
 
     private static Dynamics ofComponents(
             Configuration configuration, Rules rules, Wiring wiring, Relations relations, Meter meter) {
-        record Reach(int startLevel, BitSet support) {}
+
         Constraints constraints = new Constraints(meter);
         List<Integer> spontaneous = wiring.spontaneous();
-        Map<Reach, List<Integer>> groups = spontaneous.stream()
-                .collect(Collectors.groupingBy(
-                        starter -> new Reach(
-                                wiring.levelOfTransition(starter), wiring.support(wiring.cone(List.of(starter)))),
-                        LinkedHashMap::new,
-                        Collectors.toList()));
+        Map<Wiring.Reach, List<Integer>> groups = spontaneous.stream()
+                .collect(Collectors.groupingBy(wiring::reach, LinkedHashMap::new, Collectors.toList()));
         List<List<Relation>> steps = Stream.<List<Relation>>generate(ArrayList::new)
                 .limit(wiring.levels().size())
                 .toList();

@@ -19,6 +19,9 @@ final class Wiring {
     private final int[] levelOfTransition;
     private final ListMultimap<Integer, Integer> followers = ArrayListMultimap.create();
 
+    /** What a spontaneous transition's steps involve beyond its own level. Those that agree in it share one relation. */
+    record Reach(int level, BitSet support, BitSet forcedElsewhere) {}
+
     Wiring(Configuration configuration, List<ComponentLevel> levels) {
         this.configuration = configuration;
         this.levels = levels;
@@ -58,6 +61,15 @@ final class Wiring {
                 .filter(index -> transition(index).spontaneous())
                 .boxed()
                 .toList();
+    }
+
+    Reach reach(int starter) {
+        BitSet cone = cone(List.of(starter));
+        BitSet elsewhere = new BitSet();
+        cone.stream()
+                .filter(index -> levelOfTransition[index] != levelOfTransition[starter])
+                .forEach(elsewhere::set);
+        return new Reach(levelOfTransition[starter], support(cone), elsewhere);
     }
 
     /** Returns the transitions that a step could contain if it starts with some of these. */

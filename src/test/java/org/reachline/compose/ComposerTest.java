@@ -1,0 +1,149 @@
+package org.reachline.compose;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.model.Model;
+import org.reachline.store.Store;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+class ComposerTest {
+    private final MemoryPool memory = new MemoryPool(1 << 30);
+    private final Composer composer = new Composer(Store.NONE, memory);
+
+    @Test
+    void countsBeyondALong() {
+        String toggles = IntStream.range(0, 70)
+                .mapToObj(index -> "instance t" + index + " : Toggle ")
+                .collect(Collectors.joining());
+        Share share = compose("module Toggle { place a = 1, b transition up : a -> b transition down : b -> a }"
+                        + " configuration C { " + toggles + "}")
+                .outcome()
+                .shares()
+                .getFirst();
+        assertThat(share.states()).isEqualTo(BigInteger.TWO.pow(70));
+        assertThat(share.edges()).isEqualTo(BigInteger.TWO.pow(70).multiply(BigInteger.valueOf(70)));
+    }
+
+    @Test
+    void findsAFarDeadlockAmongMoreStatesThanCouldBeExplored() {
+        Model model = Models.parse(Lines.wearing(8, 15, 2));
+        Outcome outcome = composer.compose(Task.of(model), Budget.UNLIMITED).outcome();
+        assertThat(outcome.shares().getFirst().states()).isGreaterThan(BigInteger.TEN.pow(10));
+        assertThat(outcome.witnesses()).singleElement().matches(witness -> PlainExplorer.confirms(model, witness));
+    }
+
+    @Test
+    void composesAModuleThatIsHugeAloneAndSmallInItsPlace() {
+        StringBuilder panel = new StringBuilder("module Panel {");
+        StringBuilder wheel = new StringBuilder("module Wheel { place at0 = 1 ");
+        StringBuilder wiring = new StringBuilder("configuration C { instance panel : Panel instance wheel : Wheel ");
+        for (int lamp = 0; lamp < 40; lamp++) {
+            panel.append(
+                    "input event e%1$d place off%1$d = 1, lit%1$d transition light%1$d : off%1$d -> lit%1$d on e%1$d\n"
+                            .formatted(lamp));
+            wheel.append("output event e%1$d = t%1$d place at%2$d transition t%1$d : at%1$d -> at%2$d\n"
+                    .formatted(lamp, lamp + 1));
+            wiring.append("connect wheel.e%1$d -> panel.e%1$d\n".formatted(lamp));
+        }
+        assertThat(compose(panel + "}" + wheel + "}" + wiring + "}")
+                        .outcome()
+                        .shares()
+                        .getFirst()
+                        .states())
+                .isEqualTo(41);
+    }
+
+    @Test
+    void rebuildsOnlyTheSpacesThatAnEditTouches() {
+        assertThat(compose(Lines.wearing(3, 4, 2)).components()).hasSize(5).allMatch(ComponentUse::built);
+        Composition edited = compose(Lines.wearing(3, 4, 3));
+        assertThat(edited.components().stream().filter(ComponentUse::built).map(ComponentUse::instance))
+                .containsExactly("s4");
+        assertThat(edited.outcome().work().componentsReused()).isEqualTo(4);
+    }
+
+    @Test
+    void turnsTheLevelsOverWhenTheOrderIsAPoorGuess() {
+        // The exit warms up first and the feeder waits for it, so the layout guesses wrong.
+        String text = Lines.endless(7, 20, "")
+                .replace(
+                        "place heap",
+                        "place cold = 1, warm output condition on_line = warm transition warm_up : cold[1, inf] -> warm")
+                .replace(
+                        "place waiting = 1, full",
+                        "input condition go place off = 1, waiting, full transition start : off -> waiting when go")
+                .replace("instance s0", "connect s8.on_line -> s0.go instance s0");
+        Task task = Task.of(Models.parse(text));
+        AtomicLong patientPolls = new AtomicLong();
+        AtomicLong impatientPolls = new AtomicLong();
+        Outcome expected = challengedAfter(Long.MAX_VALUE)
+                .compose(task, _ -> patientPolls.incrementAndGet())
+                .outcome();
+        Outcome actual = challengedAfter(100_000)
+                .compose(task, _ -> impatientPolls.incrementAndGet())
+                .outcome();
+        assertThat(actual.shares()).isEqualTo(expected.shares());
+        assertThat(impatientPolls.get()).isLessThan(patientPolls.get() / 2);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void givesUpOnUnboundedModels() {
+        for (String text : List.of(
+                Lines.endless(2, 3, "+ heap"),
+                "module M { place p transition t : -> p } configuration C { instance m : M }")) {
+            assertThatThrownBy(() -> compose(text))
+                    .isInstanceOfSatisfying(
+                            NoVerdictException.class,
+                            failure -> assertThat(failure.reason()).isEqualTo(NoVerdictException.Reason.OVER_BUDGET))
+                    .hasMessageContaining("unbounded");
+        }
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void keepsWithinItsMemoryAndGivesItBack() {
+        MemoryPool small = new MemoryPool(1 << 20);
+        Task task = Task.of(Models.parse(Lines.endless(6, 40, "")));
+        assertThatThrownBy(() -> new Composer(Store.NONE, small).compose(task, Budget.UNLIMITED))
+                .isInstanceOfSatisfying(
+                        NoVerdictException.class,
+                        failure -> assertThat(failure.reason()).isEqualTo(NoVerdictException.Reason.OUT_OF_MEMORY));
+        assertThat(small.usedBytes()).isZero();
+    }
+
+    @Test
+    void tellsItsProgressAndEndsWhenTheBudgetThrows() {
+        NoVerdictException cancelled = new NoVerdictException(NoVerdictException.Reason.CANCELLED, "cancelled");
+        Budget budget = statesKnown -> {
+            if (statesKnown > 1_000) {
+                throw cancelled;
+            }
+        };
+        assertThatThrownBy(() -> composer.compose(Task.of(Models.parse(Lines.endless(6, 40, ""))), budget))
+                .isSameAs(cancelled);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    private Composer challengedAfter(long work) {
+        return new Composer(
+                Store.NONE, memory, new Tuning(Tuning.DEFAULT.grain(), Tuning.DEFAULT.tidyBytes(), work, 0));
+    }
+
+    private Composition compose(String text) {
+        return composer.compose(Task.of(Models.parse(text)), Budget.UNLIMITED);
+    }
+}

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
-import org.reachline.model.Switch;
 import org.reachline.task.Witness;
 
 /**
@@ -38,6 +38,12 @@ final class Agenda {
     private final Set<Integer> probed = new HashSet<>();
     private final BitSet neverTaken = new BitSet();
 
+    /** Complete answers whose unmet exits are not ruled out yet, because their groups may have further entries. */
+    private final List<PartAnswer> withUnmetExits = new ArrayList<>();
+
+    /** For each group that may be entered, where it may be. It only shrinks. */
+    private Map<Integer, Set<Integer>> possible;
+
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
@@ -46,6 +52,7 @@ final class Agenda {
         groups = new Groups(model);
         interpreter = new Interpreter(model);
         routes = new Routes(model);
+        possible = groups.possibleEntries(neverTaken);
     }
 
     Part cut(Set<Integer> entries) {
@@ -59,6 +66,9 @@ final class Agenda {
     void answered(PartAnswer answer) {
         answers.put(answer.part().entries(), answer);
         answer.exits().forEach(routes::add);
+        if (answer.complete() && !unmetExits(answer).isEmpty()) {
+            withUnmetExits.add(answer);
+        }
     }
 
     void failed(Part part, String error) {
@@ -91,19 +101,19 @@ final class Agenda {
 
     /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
     List<Item> plan() {
-        Map<Integer, Set<Integer>> possible = possibleEntries();
-        while (probeOne(possible)) {
+        ruleOutExits();
+        while (probeOne()) {
             // A probe may have confirmed entries that call for another.
         }
-        List<Item> items = items(possible);
+        List<Item> items = items();
         if (items.stream().noneMatch(Item::needed)) {
             narrowed.addAll(groups.byGroup(routes.confirmed()).values());
-            items = items(possible);
+            items = items();
         }
         return items;
     }
 
-    private List<Item> items(Map<Integer, Set<Integer>> possible) {
+    private List<Item> items() {
         Map<Integer, Set<Integer>> confirmed = groups.byGroup(routes.confirmed());
         List<Item> items = new ArrayList<>();
         possible.forEach((group, hoped) -> {
@@ -123,49 +133,36 @@ final class Agenda {
     }
 
     /** An exit that was not met from all the entries that its group may have is never taken, which rules out more. */
-    private Map<Integer, Set<Integer>> possibleEntries() {
-        while (true) {
-            Map<Integer, Set<Integer>> possible = groups.possibleEntries(neverTaken);
-            int ruledOut = neverTaken.cardinality();
-            for (PartAnswer answer : answers.values()) {
-                Set<Integer> entries =
-                        possible.get(groups.of(answer.part().configurations().getFirst()));
-                if (answer.complete()
-                        && entries != null
-                        && answer.part().entries().containsAll(entries)) {
-                    Set<Integer> unmet = exitsOf(answer.part().configurations());
-                    answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
-                    unmet.forEach(neverTaken::set);
-                }
-            }
-            if (neverTaken.cardinality() == ruledOut) {
-                return possible;
+    private void ruleOutExits() {
+        for (Iterator<PartAnswer> next = withUnmetExits.iterator(); next.hasNext(); ) {
+            PartAnswer answer = next.next();
+            Set<Integer> entries =
+                    possible.get(groups.of(answer.part().configurations().getFirst()));
+            if (entries == null || answer.part().entries().containsAll(entries)) {
+                next.remove();
+                unmetExits(answer).forEach(neverTaken::set);
+                possible = groups.possibleEntries(neverTaken);
+                next = withUnmetExits.iterator();
             }
         }
     }
 
+    private Set<Integer> unmetExits(PartAnswer answer) {
+        Set<Integer> unmet = groups.exitsFrom(answer.part().configurations());
+        answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
+        return unmet;
+    }
+
     /** Probes from a confirmed entry of a group that has unconfirmed ones too. Returns false if none is left. */
-    private boolean probeOne(Map<Integer, Set<Integer>> possible) {
+    private boolean probeOne() {
         for (int entry : routes.confirmed()) {
             if (!routes.confirmed().containsAll(requireNonNull(possible.get(groups.of(entry)))) && probed.add(entry)) {
-                Set<Integer> wanted = exitsOf(groups.closureWithinGroup(Set.of(entry)));
-                wanted.removeIf(index ->
-                        routes.confirmed().contains(model.switches().get(index).target()));
+                Set<Integer> wanted = groups.exitsFrom(groups.closureWithinGroup(Set.of(entry)));
+                wanted.removeIf(index -> routes.confirmed().contains(groups.target(index)));
                 new ExitProbe(model, groups, interpreter).search(entry, wanted).forEach(routes::add);
                 return true;
             }
         }
         return false;
-    }
-
-    private Set<Integer> exitsOf(List<Integer> configurations) {
-        Set<Integer> exits = new HashSet<>();
-        for (int index = 0; index < model.switches().size(); index++) {
-            Switch change = model.switches().get(index);
-            if (groups.leavesGroup(change) && configurations.contains(change.source())) {
-                exits.add(index);
-            }
-        }
-        return exits;
     }
 }

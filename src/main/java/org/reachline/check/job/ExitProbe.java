@@ -65,7 +65,7 @@ final class ExitProbe {
                 }
                 if (!(edge.move() instanceof Move.Reconfigure change)) {
                     steps.add(edge);
-                } else if (!groups.leavesGroup(model.switches().get(change.switchIndex()))) {
+                } else if (!groups.leavesGroup(change.switchIndex())) {
                     switches.add(edge);
                 } else if (missing.remove(change.switchIndex())) {
                     found.add(new Witness(

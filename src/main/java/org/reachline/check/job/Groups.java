@@ -19,18 +19,23 @@ import org.reachline.model.Switch;
 final class Groups {
     private final Model model;
 
-    /** For each configuration, the least one of its group, which names the group. */
+    /** For each configuration, the indexes of the switches from it. */
+    private final List<List<Integer>> switchesFrom = new ArrayList<>();
+
+    /** For each configuration, the one that names its group. */
     private final int[] groups;
 
     Groups(Model model) {
         this.model = model;
+        model.configurations().forEach(_ -> switchesFrom.add(new ArrayList<>()));
         groups = IntStream.range(0, model.configurations().size()).toArray();
-        for (Switch change : model.switches()) {
-            int one = groups[change.source()];
-            int other = groups[change.target()];
-            if (!change.kept().isEmpty() && one != other) {
-                Arrays.setAll(
-                        groups, index -> groups[index] == Math.max(one, other) ? Math.min(one, other) : groups[index]);
+        for (int index = 0; index < model.switches().size(); index++) {
+            Switch change = model.switches().get(index);
+            switchesFrom.get(change.source()).add(index);
+            if (!change.kept().isEmpty() && leavesGroup(index)) {
+                int absorbed = of(change.target());
+                int absorbing = of(change.source());
+                Arrays.setAll(groups, member -> of(member) == absorbed ? absorbing : of(member));
             }
         }
     }
@@ -39,38 +44,38 @@ final class Groups {
         return groups[configuration];
     }
 
-    boolean leavesGroup(Switch change) {
-        return of(change.source()) != of(change.target());
+    int target(int switchIndex) {
+        return model.switches().get(switchIndex).target();
+    }
+
+    boolean leavesGroup(int switchIndex) {
+        return of(model.switches().get(switchIndex).source()) != of(target(switchIndex));
+    }
+
+    List<Integer> switchesFrom(List<Integer> configurations) {
+        return configurations.stream()
+                .flatMap(source -> switchesFrom.get(source).stream())
+                .toList();
+    }
+
+    /** Returns the switches that leave their group from some configurations, in a set of the caller's own. */
+    Set<Integer> exitsFrom(List<Integer> configurations) {
+        return switchesFrom(configurations).stream()
+                .filter(this::leavesGroup)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     /** Returns some configurations of a group, and then those of the group that switches lead to from there. */
     List<Integer> closureWithinGroup(Set<Integer> starts) {
-        return closure(starts, index -> !leavesGroup(model.switches().get(index)));
-    }
-
-    private List<Integer> closure(Collection<Integer> starts, IntPredicate usableSwitch) {
-        List<List<Integer>> targets = new ArrayList<>();
-        model.configurations().forEach(_ -> targets.add(new ArrayList<>()));
-        IntStream.range(0, model.switches().size())
-                .filter(usableSwitch)
-                .mapToObj(model.switches()::get)
-                .forEach(change -> targets.get(change.source()).add(change.target()));
-        List<Integer> reached = new ArrayList<>(starts);
-        Set<Integer> seen = new HashSet<>(starts);
-        for (int next = 0; next < reached.size(); next++) {
-            targets.get(reached.get(next)).stream().filter(seen::add).forEach(reached::add);
-        }
-        return reached;
+        return closure(starts, index -> !leavesGroup(index));
     }
 
     /** Returns, for each group that may be entered, where it may be, if these switches are never taken. */
     Map<Integer, Set<Integer>> possibleEntries(BitSet neverTaken) {
-        Set<Integer> reached = Set.copyOf(closure(List.of(model.initial()), index -> !neverTaken.get(index)));
         List<Integer> entries = new ArrayList<>(List.of(model.initial()));
-        for (int index = 0; index < model.switches().size(); index++) {
-            Switch change = model.switches().get(index);
-            if (!neverTaken.get(index) && leavesGroup(change) && reached.contains(change.source())) {
-                entries.add(change.target());
+        for (int index : switchesFrom(closure(entries, usable -> !neverTaken.get(usable)))) {
+            if (!neverTaken.get(index) && leavesGroup(index)) {
+                entries.add(target(index));
             }
         }
         return byGroup(entries);
@@ -78,5 +83,18 @@ final class Groups {
 
     Map<Integer, Set<Integer>> byGroup(Collection<Integer> configurations) {
         return configurations.stream().collect(Collectors.groupingBy(this::of, LinkedHashMap::new, Collectors.toSet()));
+    }
+
+    private List<Integer> closure(Collection<Integer> starts, IntPredicate usableSwitch) {
+        List<Integer> reached = new ArrayList<>(starts);
+        Set<Integer> seen = new HashSet<>(starts);
+        for (int next = 0; next < reached.size(); next++) {
+            for (int index : switchesFrom.get(reached.get(next))) {
+                if (usableSwitch.test(index) && seen.add(target(index))) {
+                    reached.add(target(index));
+                }
+            }
+        }
+        return reached;
     }
 }

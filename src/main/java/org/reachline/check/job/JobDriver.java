@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
@@ -34,6 +35,7 @@ final class JobDriver implements Job {
     private final CheckOptions options;
     private final TaskRunner runner;
     private final Executor steps;
+    private final AtomicInteger queuedSteps = new AtomicInteger();
     private final Agenda agenda;
 
     private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -81,13 +83,16 @@ final class JobDriver implements Job {
         step(() -> finish(label.cancelled()));
     }
 
+    /** Takes in an event. Only the last of those that queue up is followed by a new plan. */
     private void step(Runnable event) {
+        queuedSteps.incrementAndGet();
         steps.execute(() -> {
+            boolean last = queuedSteps.decrementAndGet() == 0;
             try {
                 if (!result.isDone()) {
                     event.run();
                 }
-                if (!result.isDone()) {
+                if (last && !result.isDone()) {
                     List<Agenda.Item> items = agenda.plan();
                     conclude().ifPresentOrElse(this::finish, () -> pursue(items));
                 }

@@ -25,17 +25,14 @@ import org.reachline.task.Witness;
 record Part(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
     static Part cut(Model model, Groups groups, Set<Integer> entries) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
-        List<Integer> switches = new ArrayList<>();
+        List<Integer> switches = groups.switchesFrom(configurations);
         List<Switch> cutSwitches = new ArrayList<>();
-        for (int index = 0; index < model.switches().size(); index++) {
+        for (int index : switches) {
             Switch change = model.switches().get(index);
             int source = configurations.indexOf(change.source());
-            if (source >= 0) {
-                int target = groups.leavesGroup(change) ? Switch.OUTSIDE : configurations.indexOf(change.target());
-                switches.add(index);
-                cutSwitches.add(
-                        new Switch(change.name(), source, target, change.guard(), change.kept(), change.location()));
-            }
+            int target = groups.leavesGroup(index) ? Switch.OUTSIDE : configurations.indexOf(change.target());
+            cutSwitches.add(
+                    new Switch(change.name(), source, target, change.guard(), change.kept(), change.location()));
         }
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);

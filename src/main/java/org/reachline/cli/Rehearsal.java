@@ -1,5 +1,8 @@
 package org.reachline.cli;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -18,84 +21,120 @@ import org.reachline.transport.Peer;
 import org.reachline.web.ApiServer;
 
 /**
- * Runs the usual commands once on small models, on this machine and on a node inside this process. The launcher has the
- * JVM record the classes that this loads, so that later starts find them ready. Nothing else of it is kept.
+ * Plays one of a process's three roles on small models, while the JVM records the classes that later starts in that role
+ * are to find ready. The node and the client are played side by side, and meet in their folder.
  */
 public final class Rehearsal {
-    private static final String LOOPBACK = "127.0.0.1";
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final long MEMORY_BYTES = 256 << 20;
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
+    private static final Duration POLL = Duration.ofMillis(50);
     private static final String NET = """
             <pnml><net id="net" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="page">
               <place id="left"><initialMarking><text>9</text></initialMarking></place>
               <transition id="take"/><arc id="arc" source="left" target="take"/>
             </page></net></pnml>
             """;
-    private static final String JAM = """
-            module Belt { place empty = 1, full  transition load : empty[1, 2] -> full }
-            configuration Day { instance belt : Belt  invariant clear : not belt.full }
+    private static final String LINE = """
+            module Feeder(parts) {
+              input condition clear
+              output event sent = send
+              place stock = parts
+              transition send : stock[1, 2] -> when clear
+            }
+            module Belt {
+              input event part
+              output condition clear = empty
+              place empty = 1, full
+              transition load : empty -> full on part
+              transition pass : full[2, inf] -> empty
+            }
+            configuration Day {
+              instance feeder : Feeder(3)
+              instance belt : Belt
+              connect feeder.sent -> belt.part
+              connect belt.clear -> feeder.clear
+              invariant stocked : feeder.stock >= 1 or not belt.full
+            }
             configuration Night extends Day {}
             initial Day
-            switch dusk : Day -> Night
+            switch dusk : Day -> Night keep belt
             """;
 
     private final Path folder;
-    private final List<Path> models;
+    private final Path clusterFile;
+    private final Path clientDone;
 
-    private Rehearsal(Path folder) throws IOException {
+    private Rehearsal(Path folder) {
         this.folder = folder;
-        run("generate", "model", "--states", "2e4", "--modes", "2", "-o", folder);
-        models = List.of(
-                folder.resolve("main.tnces"),
-                Files.writeString(folder.resolve("net.pnml"), NET),
-                Files.writeString(folder.resolve("jam.tnces"), JAM));
+        clusterFile = folder.resolve("cluster.json");
+        clientDone = folder.resolve("client-done");
     }
 
-    /** Takes a folder to work in, which the caller deletes. */
-    public static void main(String[] arguments) throws IOException {
-        Rehearsal rehearsal = new Rehearsal(Path.of(arguments[0]));
-        rehearsal.check("--cluster=", "--data=" + rehearsal.folder.resolve("data"));
-        rehearsal.onCluster();
+    /** Takes the role, and a folder that the caller deletes. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        Rehearsal rehearsal = new Rehearsal(Path.of(arguments[1]));
+        switch (arguments[0]) {
+            case "local" -> rehearsal.check("local", "--cluster=", "--data=" + rehearsal.folder.resolve("data"));
+            case "client" -> rehearsal.playClient();
+            case "node" -> rehearsal.playNode();
+            default -> throw new IllegalArgumentException("no such role: " + arguments[0]);
+        }
         System.exit(ExitCode.CLEAN);
     }
 
-    private void onCluster() throws IOException {
-        Peer self = new Peer("rehearsal", LOOPBACK, freePort(), "here");
+    private void playNode() throws IOException, InterruptedException {
+        run("node");
+        Peer self = new Peer("rehearsal", LOOPBACK.getHostAddress(), freePort(), "here");
         ClusterFile cluster = ClusterFile.create(List.of(self));
         Path data = folder.resolve("node");
         Node.formCatalog(cluster, data);
-        try (Node node =
-                        Node.start(new NodeConfig(cluster, self, LOOPBACK, data, 2, MEMORY_BYTES, Duration.ofDays(1)));
-                ApiServer server = new ApiServer(
-                        node.jobs(),
-                        cluster.credentials(),
-                        new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0))) {
-            Path file = folder.resolve("cluster.json");
-            cluster.withCatalog(List.of(new Peer(self.name(), LOOPBACK, server.port() - 1, self.machine())))
-                    .write(file);
-            check("--cluster", file.toString());
-            run("submit", "--cluster", file, models.getLast());
-            run("status", "--cluster", file);
-            run("result", "--cluster", file, "none");
-            run("node", "--help");
-            run("cluster", "ps", "--data", folder);
+        try (Node node = Node.start(
+                        new NodeConfig(cluster, self, self.host(), data, 2, MEMORY_BYTES, Duration.ofDays(1)));
+                ApiServer server =
+                        new ApiServer(node.jobs(), cluster.credentials(), new InetSocketAddress(LOOPBACK, 0))) {
+            Peer forClients = new Peer(self.name(), self.host(), server.port() - 1, self.machine());
+            cluster.withCatalog(List.of(forClients)).write(clusterFile);
+            await(clientDone);
         }
     }
 
-    private void check(String... venue) {
-        for (String option : List.of("--json", "--method=auto", "--method=compose", "--no-reuse")) {
-            run(Stream.of(List.of("check", option), List.of(venue), models)
+    private void playClient() throws IOException, InterruptedException {
+        try {
+            await(clusterFile);
+            check("client", "--cluster=" + clusterFile);
+            run("status", "--cluster", clusterFile);
+        } finally {
+            Files.createFile(clientDone);
+        }
+    }
+
+    private void check(String name, String... venue) throws IOException {
+        List<Path> models = List.of(
+                Files.writeString(folder.resolve(name + ".pnml"), NET),
+                Files.writeString(folder.resolve(name + ".tnces"), LINE));
+        for (String option : List.of("--json", "--method=auto", "--no-reuse")) {
+            int exitCode = run(Stream.of(List.of("check", option), List.of(venue), models)
                     .flatMap(List::stream)
                     .toArray());
+            checkState(exitCode == ExitCode.FOUND, "check %s ended with exit code %s", option, exitCode);
         }
     }
 
-    private static void run(Object... arguments) {
+    private static int run(Object... arguments) {
         PrintWriter nowhere = new PrintWriter(Writer.nullWriter());
-        Main.run(nowhere, nowhere, Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+        return Main.run(
+                nowhere, nowhere, Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    }
+
+    private static void await(Path file) throws InterruptedException {
+        for (Stopwatch watch = Stopwatch.createStarted(); !Files.exists(file); Thread.sleep(POLL)) {
+            checkState(watch.elapsed().compareTo(LONGEST_WAIT) < 0, "%s did not appear", file);
+        }
     }
 
     private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(LOOPBACK))) {
+        try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
             return socket.getLocalPort();
         }
     }

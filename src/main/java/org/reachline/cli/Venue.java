@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.local.LocalChecker;
+import org.reachline.store.FolderStore;
 import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +28,13 @@ final class Venue {
                     "Without a cluster: where reusable results and checkpoints are kept. Default: ~/.cache/reachline.")
     private @Nullable Path data;
 
+    @Option(
+            names = "--store-limit",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Without a cluster: the most disk for reusable results. Default: 2g.")
+    private long storeBytes = FolderStore.DEFAULT_LIMIT_BYTES;
+
     Connection connection() {
         return connection;
     }
@@ -42,7 +50,8 @@ final class Venue {
         checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
         Path folder = data == null ? cacheFolder() : data;
         checkArgument(Files.isDirectory(folder) || !Files.exists(folder), "%s is not a folder", folder);
-        return new LocalChecks(new LocalChecker(folder, limits.threads(), limits.memoryBytes()), options);
+        FolderStore store = new FolderStore(folder.resolve("store"), storeBytes);
+        return new LocalChecks(new LocalChecker(folder, store, limits.threads(), limits.memoryBytes()), options);
     }
 
     private static Path cacheFolder() {

@@ -56,10 +56,9 @@ class LauncherTest {
         // With this mode, the JVM fails instead of starting without the cache.
         Run.launch(folder, "env", "REACHLINE_JAVA_OPTIONS=-XX:AOTMode=on", "./reachline", "--version")
                 .expect(0);
-        try (Stream<Path> files = Files.list(folder.resolve("installed here/cache"))) {
-            assertThat(files.filter(file -> file.toString().endsWith(".aot")))
-                    .singleElement()
-                    .satisfies(cache -> assertThat(cache).isNotEmptyFile());
+        try (Stream<Path> files = Files.walk(folder.resolve("installed here/cache"))) {
+            assertThat(files.map(file -> file.getFileName().toString()))
+                    .contains("local.aot", "client.aot", "node.aot");
         }
     }
 

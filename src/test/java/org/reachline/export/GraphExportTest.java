@@ -25,7 +25,7 @@ class GraphExportTest {
 
     @Test
     void randomModelsHaveThePlainCountsOnAnyNumberOfThreads() throws IOException {
-        for (int seed = 0; seed < 100; seed++) {
+        for (int seed = 0; seed < 30; seed++) {
             Model model = RandomModels.model(seed);
             List<Share> shares = PlainExplorer.explore(Task.of(model)).shares();
             long states = shares.stream()

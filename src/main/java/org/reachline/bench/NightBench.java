@@ -52,6 +52,9 @@ public final class NightBench {
                 .limit(revisions)
                 .map(Manifest.Revision::folder)
                 .toList();
+        if (setup.clusterFile() != null && start != Start.NO_REUSE) {
+            out.println("The cluster's store is used as it is: these times hold only if it has not seen this night.");
+        }
         Usage total = Usage.NONE;
         for (String file : classes.isEmpty()
                 ? List.of(ModelFiles.MAIN)

@@ -2,7 +2,7 @@ package org.reachline.encoding.field;
 
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -60,9 +60,11 @@ public final class FieldGraphs {
         List<Ranking> rankings = new ArrayList<>();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             List<Field> chosen = FieldChooser.choose(structures.get().get(configuration), widths[configuration]);
-            Ranking ranking = rank(nets.get(configuration), chosen);
+            Ranking ranking = new Ranking(nets.get(configuration));
             rankings.add(ranking);
-            fields.add(Arrays.stream(ranking.unitOrder()).mapToObj(chosen::get).toList());
+            fields.add(chosen.stream()
+                    .sorted(Comparator.comparingDouble(field -> ranking.centre(field.places())))
+                    .toList());
         }
         Packing packing = pack(
                 fields,
@@ -91,15 +93,5 @@ public final class FieldGraphs {
         }
         StepFilter filter = StepFilter.of(net, ranking, packing.frame().hintBits());
         return () -> new GeneralKernel(packing, configuration, filter);
-    }
-
-    private static Ranking rank(Net net, List<Field> fields) {
-        int[] fieldOfPlace = new int[net.placeCount()];
-        for (int index = 0; index < fields.size(); index++) {
-            for (int place : fields.get(index).places()) {
-                fieldOfPlace[place] = index;
-            }
-        }
-        return new Ranking(net, fieldOfPlace, fields.size());
     }
 }

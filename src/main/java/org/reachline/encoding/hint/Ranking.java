@@ -1,67 +1,60 @@
 package org.reachline.encoding.hint;
 
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.reachline.encoding.step.Net;
 
 /**
- * An order of the units that a state is stored in, and of the spontaneous transitions, in which those that belong
- * together stand close and low ranks go with low units. Transitions with the same effect are mostly neighbours. Immutable; callers do not change its arrays.
+ * An order of a configuration's places and spontaneous transitions. Those that belong together stand close, low ranks go
+ * with low places, and tokens flow mostly towards high ranks, since hints cannot skip a step that a higher one enabled.
+ * Transitions with the same effect are mostly neighbours. Immutable.
  */
 public final class Ranking {
-    private final int[] unitOrder;
-    private final int[] starters;
-    private final Footprint[] footprints;
+    private final int[] positions;
+    private final List<Ranked> ranked;
 
-    /** Takes the unit that holds each place, below {@code units}. */
-    public Ranking(Net net, int[] unitOfPlace, int units) {
-        int[] spontaneous = net.spontaneous();
-        Footprint[] declared = new Footprint[spontaneous.length];
-        int[][] touched = new int[spontaneous.length][];
-        for (int index = 0; index < spontaneous.length; index++) {
-            declared[index] = new Footprint(net, spontaneous[index]);
-            touched[index] = declared[index].uses().keySet().stream()
-                    .mapToInt(place -> unitOfPlace[place])
-                    .distinct()
-                    .toArray();
+    private record Ranked(int starter, Footprint footprint, double centre, int effect) {}
+
+    public Ranking(Net net) {
+        int[] starters = net.spontaneous();
+        List<Footprint> footprints = Arrays.stream(starters)
+                .mapToObj(starter -> new Footprint(net, starter))
+                .toList();
+        int[][] touched = footprints.stream()
+                .map(footprint -> Ints.toArray(footprint.uses().keySet()))
+                .toArray(int[][]::new);
+        positions = Arrangement.positions(net.placeCount(), touched);
+        ranked = new ArrayList<>();
+        for (int index = 0; index < starters.length; index++) {
+            Map<Integer, Long> changes = footprints.get(index).changes();
+            double centre = centre(Ints.toArray(changes.keySet()));
+            ranked.add(new Ranked(
+                    starters[index],
+                    footprints.get(index),
+                    centre,
+                    List.copyOf(changes.entrySet()).hashCode()));
         }
-        int[] positions = Arrangement.positions(units, touched);
-        unitOrder = new int[units];
-        for (int unit = 0; unit < units; unit++) {
-            unitOrder[positions[unit]] = unit;
+        ranked.sort(Comparator.comparingDouble(Ranked::centre).thenComparingInt(Ranked::effect));
+        if (flowsBackwards()) {
+            Collections.reverse(ranked);
+            Arrays.setAll(positions, place -> positions.length - 1 - positions[place]);
         }
-        double[] centres = new double[spontaneous.length];
-        int[] effects = new int[spontaneous.length];
-        for (int index = 0; index < spontaneous.length; index++) {
-            Map<Integer, Long> changes = declared[index].changes();
-            centres[index] = changes.keySet().stream()
-                    .mapToInt(place -> positions[unitOfPlace[place]])
-                    .average()
-                    .orElse(0);
-            effects[index] = List.copyOf(changes.entrySet()).hashCode();
-        }
-        int[] order = IntStream.range(0, spontaneous.length)
-                .boxed()
-                .sorted(Comparator.<Integer>comparingDouble(index -> centres[index])
-                        .thenComparingInt(index -> effects[index]))
-                .mapToInt(Integer::intValue)
-                .toArray();
-        starters = Arrays.stream(order).map(index -> spontaneous[index]).toArray();
-        footprints = Arrays.stream(order).mapToObj(index -> declared[index]).toArray(Footprint[]::new);
     }
 
-    /** Returns the units, from the lowest bits to the highest. */
-    public int[] unitOrder() {
-        return unitOrder;
+    /** Returns the mean position of some places. What stores them belongs in low bits if this is low. */
+    public double centre(int[] places) {
+        return Arrays.stream(places).map(place -> positions[place]).average().orElse(0);
     }
 
     /** Returns the number of spontaneous transitions. */
     public int size() {
-        return starters.length;
+        return ranked.size();
     }
 
     /** Returns the number of longs that hold one bit for each rank. */
@@ -71,17 +64,36 @@ public final class Ranking {
 
     /** Returns the spontaneous transition of a rank. */
     public int starter(int rank) {
-        return starters[rank];
+        return ranked.get(rank).starter();
     }
 
     /** Returns the transitions of a set of ranks, which is given as masks. */
     public BitSet starters(long[] ranks) {
         BitSet transitions = new BitSet();
-        BitSet.valueOf(ranks).stream().forEach(rank -> transitions.set(starters[rank]));
+        BitSet.valueOf(ranks).stream().forEach(rank -> transitions.set(starter(rank)));
         return transitions;
     }
 
     public Footprint footprint(int rank) {
-        return footprints[rank];
+        return ranked.get(rank).footprint();
+    }
+
+    /** Whether a step more often feeds one of a lower rank than one of a higher. */
+    private boolean flowsBackwards() {
+        long[] lowerProducers = new long[positions.length];
+        long[] lowerConsumers = new long[positions.length];
+        long forwards = 0;
+        for (Ranked next : ranked) {
+            for (Map.Entry<Integer, Footprint.Use> entry :
+                    next.footprint().uses().entrySet()) {
+                int place = entry.getKey();
+                int feeds = entry.getValue().change() > 0 ? 1 : 0;
+                int needs = entry.getValue().least() > 0 ? 1 : 0;
+                forwards += needs * lowerProducers[place] - feeds * lowerConsumers[place];
+                lowerProducers[place] += feeds;
+                lowerConsumers[place] += needs;
+            }
+        }
+        return forwards < 0;
     }
 }

@@ -80,10 +80,9 @@ public final class PartGraphs {
     }
 
     private Optional<Found> tabulate(Assembly assembly) {
-        List<Ranking> rankings = new ArrayList<>();
-        for (List<Part> parts : assembly.parts()) {
-            rankings.add(new Ranking(nets.get(rankings.size()), PartLayout.partOfPlace(parts), parts.size()));
-        }
+        List<Ranking> rankings = IntStream.range(0, nets.size())
+                .mapToObj(index -> new Ranking(nets.get(index)))
+                .toList();
         int hintBits = Hints.chooseBits(
                 nets, bits -> pack(layOut(assembly, rankings, bits), bits).bits());
         List<PartLayout> layouts = layOut(assembly, rankings, hintBits);
@@ -118,8 +117,7 @@ public final class PartGraphs {
     private List<PartLayout> layOut(Assembly assembly, List<Ranking> rankings, int hintBits) {
         int firstBit = new Frame(hintBits, nets.size()).bits();
         return IntStream.range(0, nets.size())
-                .mapToObj(index -> new PartLayout(
-                        assembly.parts().get(index), rankings.get(index).unitOrder(), firstBit))
+                .mapToObj(index -> new PartLayout(assembly.parts().get(index), rankings.get(index), firstBit))
                 .toList();
     }
 

@@ -1,12 +1,15 @@
 package org.reachline.encoding.part;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.reachline.encoding.hint.Ranking;
 import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Layout;
@@ -27,36 +30,30 @@ final class PartLayout implements Layout {
     /** The tokens of a place in each state of its part, made when a formula first needs them. */
     private final Map<Integer, int[]> tokens = new ConcurrentHashMap<>();
 
-    /** Takes the parts' indexes from the lowest bits to the highest. */
-    PartLayout(List<Part> parts, int[] order, int firstBit) {
+    PartLayout(List<Part> parts, Ranking ranking, int firstBit) {
         this.parts = parts;
-        partOfPlace = partOfPlace(parts);
+        partOfPlace =
+                new int[parts.stream().mapToInt(part -> part.places().length).sum()];
         localPlaces = new int[partOfPlace.length];
         slots = new Slot[parts.size()];
         owners = new int
                 [parts.stream().mapToInt(part -> part.transitions().size()).sum()];
         Slot.Allocator allocator = new Slot.Allocator(firstBit);
+        List<Integer> order = IntStream.range(0, parts.size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        index -> ranking.centre(parts.get(index).places())))
+                .toList();
         for (int index : order) {
             slots[index] = allocator.next(parts.get(index).width());
             parts.get(index).transitions().forEach(transition -> owners[transition] = index);
             int[] places = parts.get(index).places();
             for (int local = 0; local < places.length; local++) {
+                partOfPlace[places[local]] = index;
                 localPlaces[places[local]] = local;
             }
         }
         endBit = allocator.end();
-    }
-
-    /** Returns the index of the part that holds each place. */
-    static int[] partOfPlace(List<Part> parts) {
-        int[] owners =
-                new int[parts.stream().mapToInt(part -> part.places().length).sum()];
-        for (int index = 0; index < parts.size(); index++) {
-            for (int place : parts.get(index).places()) {
-                owners[place] = index;
-            }
-        }
-        return owners;
     }
 
     List<Part> parts() {

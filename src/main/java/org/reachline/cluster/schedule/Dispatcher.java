@@ -85,31 +85,35 @@ final class Dispatcher {
             return List.of();
         }
         int totalCores = hosts.stream().mapToInt(Host::cores).sum();
-        int wanted = wantedCores(run, totalCores, nowMillis);
+        int mostCores = run.composeOnly() ? 1 : Math.min(totalCores, run.setbacks.mostCores(nowMillis));
+        int leastNodes = Math.min(nodesForMemory(run, hosts), mostCores);
+        int wanted = Math.clamp(wantedCores(run, totalCores), leastNodes, mostCores);
         List<Seat> seats = wholeNodes > 0
                 ? Placement.onWholeNodes(hosts, wanted, Math.min(wholeNodes, fleet.largestGroup()))
-                : Placement.onFreeCores(hosts, wanted, Math.min(wanted, nodesForMemory(run, hosts)));
+                : Placement.onFreeCores(hosts, wanted, leastNodes);
         int found = seats.stream().mapToInt(Seat::threads).sum();
         int enough = run.attempted || blockedMillis(nowMillis) >= PATIENCE_MILLIS ? Math.ceilDiv(wanted, 2) : wanted;
         return found >= enough ? seats : List.of();
     }
 
-    private int wantedCores(Run run, int totalCores, long nowMillis) {
-        if (run.composeOnly()) {
-            return 1;
+    private int wantedCores(Run run, int totalCores) {
+        if (run.promisedCores > 0) {
+            return run.promisedCores;
         }
-        double cores = run.promisedCores;
-        if (cores == 0) {
-            double share = 2.0 * totalCores * run.size() / Math.max(1, outstandingStates);
-            double useful = (double) run.size() / Run.STATES_FOR_ONE_CORE;
-            cores = Math.min(useful, waiting.size() > 1 ? Math.min(share, totalCores / 2.0) : share);
-            cores = cores < SMALLEST_GROUP ? 1 : cores;
-        }
-        return (int) Math.min(cores, Math.min(totalCores, run.setbacks.mostCores(nowMillis)));
+        double share = 2.0 * totalCores * run.size() / Math.max(1, outstandingStates);
+        double useful = (double) run.size() / Run.STATES_FOR_ONE_CORE;
+        int cores = (int) Math.min(useful, waiting.size() > 1 ? Math.min(share, totalCores / 2.0) : share);
+        return cores < SMALLEST_GROUP ? 1 : cores;
     }
 
+    /** The size is only a guess, so it claims at most half of the nodes; running out of memory claims the rest. */
     private static int nodesForMemory(Run run, List<Host> hosts) {
         long smallestBytes = hosts.stream().mapToLong(Host::memoryBytes).min().orElseThrow();
-        return Math.clamp(Math.ceilDiv(run.size(), Math.max(1, smallestBytes / BYTES_PER_STATE)), 1, hosts.size());
+        return Math.clamp(
+                Math.ceilDiv(
+                        Math.max(run.spec.expectedStates(), run.seenStates),
+                        Math.max(1, smallestBytes / BYTES_PER_STATE)),
+                1,
+                Math.ceilDiv(hosts.size(), 2));
     }
 }

@@ -49,7 +49,6 @@ final class Keeper implements AutoCloseable {
     private volatile @Nullable Group invitation;
     private volatile @Nullable Run run;
     private volatile boolean hasCopy;
-    private boolean foundDamage;
     private String lastTrouble = "";
 
     Keeper(Transport transport, CatalogFolder folder, Tuning tuning, Function<Survey, Optional<Floor>> admission) {
@@ -170,7 +169,7 @@ final class Keeper implements AutoCloseable {
                 || survey.flatMap(Survey::successors).isPresent()) {
             setAside("the members are now " + survey.orElseThrow().group().names());
         } else {
-            current.replica().takeSnapshotIfDue();
+            current.replica().maintain();
         }
     }
 
@@ -188,20 +187,13 @@ final class Keeper implements AutoCloseable {
     private void startRun() throws IOException {
         Optional<Copy> copy = folder.current();
         hasCopy = copy.isPresent();
-        boolean foundDamageBefore = foundDamage;
-        foundDamage = false;
         try {
             if (copy.isPresent()) {
                 Replica replica = new Replica(transport, copy.get(), tuning);
                 run = new Run(replica, new Surveyor(transport, replica, admission));
             }
         } catch (DamageException e) {
-            // A copy is given up only on a second look, in case the trouble was a passing one.
-            if (foundDamageBefore) {
-                setAside(String.valueOf(e.getMessage()));
-            } else {
-                foundDamage = true;
-            }
+            setAside(String.valueOf(e.getMessage()));
         }
     }
 

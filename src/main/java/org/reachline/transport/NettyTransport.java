@@ -7,10 +7,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,9 +63,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         }
         LinkEncryption encryption = new LinkEncryption(credentials, mayBePlain);
         encryption.prepareFor(listen.getAddress());
-        ioThread = new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory())
-                .next();
+        ioThread = Sockets.newIoThread();
         dialer = new Dialer(ioThread, credentials, encryption);
         acceptor = new Acceptor(self.name(), credentials, encryption, handlers);
         bind(listen);
@@ -140,8 +135,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         if (!closed) {
             closed = true;
             ioThread.execute(() -> links().forEach(link -> link.close("this node is stopping")));
-            var _ = ioThread.parent()
-                    .shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS)
+            var _ = ioThread.shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS)
                     .awaitUninterruptibly();
         }
     }

@@ -5,13 +5,21 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 
-/** The settings of every link's socket: little memory for each, and short turns on the I/O thread. */
+/** The settings of the I/O thread and of every link's socket: little memory for each, and short turns. */
 final class Sockets {
     private static final int PAGE_BYTES = 8 << 10;
 
     /** Memory is taken 2^7 pages, 1 MiB, at a time. */
     private static final int CHUNK_ORDER = 7;
+
+    /** By default a busy sender keeps the I/O thread from reading for a whole second. */
+    private static final int TASK_TURN_MILLIS = 10;
 
     private static final int READS_PER_TURN = 4;
     private static final ByteBufAllocator BUFFERS =
@@ -19,9 +27,21 @@ final class Sockets {
 
     private Sockets() {}
 
+    static EventLoop newIoThread() {
+        return new SingleThreadIoEventLoop(
+                null,
+                new DefaultThreadFactory("transport", true),
+                NioIoHandler.newFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_TURN_MILLIS);
+    }
+
     static void configure(Channel channel) {
         channel.config().setAllocator(BUFFERS);
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN));
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        // Lets a node that restarts listen on a port that some outgoing link has borrowed meanwhile.
+        channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     }
 }

@@ -23,7 +23,7 @@ class GuardTest {
 
     @Test
     void withoutTheGuardAnOlderDiskLosesAnAcknowledgedWrite() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3, GuardTest::trustOwnDisk)) {
+        try (TestGroup group = new TestGroup(root, 3, TestGroup.QUICK, GuardTest::trustOwnDisk)) {
             bringBackAnOlderDisk(group);
             assertThat(group.get("job")).isEqualTo("old");
         }
@@ -41,7 +41,7 @@ class GuardTest {
 
     @Test
     void withoutTheGuardAWipedDiskLosesEverything() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3, GuardTest::trustOwnDisk)) {
+        try (TestGroup group = new TestGroup(root, 3, TestGroup.QUICK, GuardTest::trustOwnDisk)) {
             bringBackAWipedDisk(group);
             assertThat(group.get("job")).isEqualTo("absent");
         }

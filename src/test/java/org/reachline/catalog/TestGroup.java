@@ -46,16 +46,18 @@ final class TestGroup implements AutoCloseable {
     final List<String> names;
 
     private final Path root;
+    private final Tuning tuning;
     private final Function<Survey, Optional<Floor>> admission;
     private final Map<String, CatalogMember> running = new ConcurrentHashMap<>();
 
     /** Forms a group of members named a, b, c and so on, and starts them. */
     TestGroup(Path root, int size) throws IOException {
-        this(root, size, Survey::floor);
+        this(root, size, QUICK, Survey::floor);
     }
 
-    TestGroup(Path root, int size, Function<Survey, Optional<Floor>> admission) throws IOException {
+    TestGroup(Path root, int size, Tuning tuning, Function<Survey, Optional<Floor>> admission) throws IOException {
         this.root = root;
+        this.tuning = tuning;
         this.admission = admission;
         names = IntStream.range(0, size)
                 .mapToObj(i -> Character.toString('a' + i))
@@ -107,7 +109,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     void start(String name) throws IOException {
-        running.put(name, CatalogMember.start(network.join(name), folder(name), QUICK, admission));
+        running.put(name, CatalogMember.start(network.join(name), folder(name), tuning, admission));
     }
 
     void start(List<String> members) throws IOException {

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.store.Cbor;
-import org.reachline.store.DurableFiles;
 
 /** The folder of a member's copy of one generation. The copy exists once its group file does. */
 public record Copy(Path folder) {
@@ -29,13 +28,6 @@ public record Copy(Path folder) {
 
     public void writeGroup(Group group) throws IOException {
         ChecksummedFile.write(groupFile(), body -> body.write(Cbor.write(group)));
-    }
-
-    /** Throws if the disk is full or cannot be written. */
-    public void probe(int bytes) throws IOException {
-        Path probe = folder.resolve("probe");
-        DurableFiles.write(probe, new byte[bytes]);
-        Files.delete(probe);
     }
 
     boolean exists() {

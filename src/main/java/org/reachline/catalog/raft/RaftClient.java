@@ -60,9 +60,10 @@ final class RaftClient {
                 .thenAccept(reply -> checkState(reply.isSuccess(), "%s", reply.getException()));
     }
 
-    void takeSnapshot() throws IOException {
-        await(server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
-                client, server.getId(), group, CallId.getAndIncrement(), TIMEOUT_MILLIS, 1)));
+    /** Does not wait. Ratis logs a failure, and takes one snapshot for all requests that overlap. */
+    void requestSnapshot() throws IOException {
+        var _ = server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                client, server.getId(), group, CallId.getAndIncrement(), TIMEOUT_MILLIS, 1));
     }
 
     void stepDown() throws IOException {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -38,11 +39,13 @@ import org.reachline.transport.Transport;
 /** Carries the calls that this member's Ratis makes. Thread-safe; each call blocks one of Ratis's threads. */
 final class RaftLinks implements RaftServerRpc {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_IDLE_LOOKS = 60;
 
     private final Transport transport;
     private final Guard guard;
     private final Replica replica;
     private final TableMachine machine;
+    private final AtomicInteger idleLooks = new AtomicInteger();
     private final Tickets tickets = new Tickets();
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
@@ -62,8 +65,14 @@ final class RaftLinks implements RaftServerRpc {
         }
     }
 
+    /** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
+    boolean hasStoppedCanvassing(boolean isCandidate) {
+        return idleLooks.updateAndGet(looks -> isCandidate ? looks + 1 : 0) > MAX_IDLE_LOOKS;
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        idleLooks.set(0);
         Floor floor = Votes.floor(guard);
         if (!Votes.allowed(floor, request)) {
             return Votes.refusal(floor, request);

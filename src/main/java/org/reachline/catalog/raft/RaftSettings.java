@@ -12,9 +12,6 @@ import org.reachline.catalog.protocol.Group;
 
 /** Where Ratis's defaults do not suit the catalog. Its default of a sync before each acknowledgement stays. */
 final class RaftSettings {
-    /** Is more than Ratis allocates on disk at once. */
-    static final int DISK_HEADROOM_BYTES = 4 << 20;
-
     static final int MESSAGE_BYTES = 2 * LogPart.MAX_BYTES;
 
     private static final SizeInBytes MEBIBYTE = SizeInBytes.valueOf(1 << 20);

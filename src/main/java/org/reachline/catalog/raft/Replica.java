@@ -41,6 +41,7 @@ public final class Replica implements AutoCloseable {
     private final Guard guard = new Guard();
     private final TableMachine machine;
     private final RaftServer.Division division;
+    private final RaftLinks links;
     private final RaftGate gate;
     private final RaftClient client;
 
@@ -57,12 +58,12 @@ public final class Replica implements AutoCloseable {
         self = transport.self();
         generation = group.generation();
         machine = new TableMachine(copy, group);
-        RaftServer server =
-                RaftServers.build(self, copy, group, tuning, machine, new RaftLinks(transport, guard, this, machine));
+        links = new RaftLinks(transport, guard, this, machine);
+        RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(generation));
         gate = new RaftGate(guard, division, machine, this);
         client = new RaftClient(server, RaftTypes.groupId(generation));
-        RaftServers.start(division, copy);
+        RaftServers.start(division);
     }
 
     public Guard guard() {
@@ -174,9 +175,13 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    public void takeSnapshotIfDue() throws IOException {
+    /** Is to be called about ten times a second. */
+    public void maintain() throws IOException {
         if (machine.isSnapshotDue(tuning.snapshotAfterBytes())) {
-            client.takeSnapshot();
+            client.requestSnapshot();
+        }
+        if (links.hasStoppedCanvassing(division.getInfo().isCandidate())) {
+            fail("its election has stopped");
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.Position;
 
-/** Shows Ratis a copy's latest snapshot. It lies outside Ratis's folder, which Ratis clears when it first sees it. */
+/** Shows Ratis a copy's latest snapshot. */
 final class SnapshotStorage implements StateMachineStorage {
     private final Copy copy;
     private volatile @Nullable SingleFileSnapshotInfo latest;

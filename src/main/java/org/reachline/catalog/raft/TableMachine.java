@@ -1,7 +1,5 @@
 package org.reachline.catalog.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,19 +12,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
-import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.Table;
@@ -43,16 +36,17 @@ final class TableMachine extends BaseStateMachine {
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
     private final Copy copy;
+    private final Path logFolder;
     private final SnapshotStorage snapshots;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile Replay replay;
     private volatile boolean installing;
-    private volatile @Nullable Path logFolder;
     private Group storedGroup;
     private List<Path> syncedLogFiles = List.of();
 
     TableMachine(Copy copy, Group group) throws IOException {
         this.copy = copy;
+        logFolder = RaftServers.files(copy, group);
         storedGroup = group;
         snapshots = new SnapshotStorage(copy);
         replay = load();
@@ -74,21 +68,6 @@ final class TableMachine extends BaseStateMachine {
     /** Waits for as much log as the snapshot is large, so that snapshots cost no more than the writes. */
     boolean isSnapshotDue(long leastBytes) {
         return bytesSinceSnapshot.get() >= Math.max(leastBytes, snapshots.sizeBytes());
-    }
-
-    @Override
-    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
-        super.initialize(server, groupId, storage);
-        Path current = storage.getStorageDir().getCurrentDir().toPath();
-        logFolder = current;
-        for (Path folder = current; folder.startsWith(copy.folder()); folder = requireNonNull(folder.getParent())) {
-            DurableFiles.sync(folder);
-        }
-        LogInspection.run(storage, snapshots.position().index());
-        long seededTerm = snapshots.position().term();
-        if (storage.getMetadataFile().getMetadata().getTerm() < seededTerm) {
-            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(seededTerm, null));
-        }
     }
 
     @Override
@@ -135,9 +114,9 @@ final class TableMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
         try {
-            List<Path> files = MoreFiles.listFiles(requireNonNull(logFolder));
+            List<Path> files = MoreFiles.listFiles(logFolder);
             if (!files.equals(syncedLogFiles)) {
-                DurableFiles.sync(requireNonNull(logFolder));
+                DurableFiles.sync(logFolder);
                 syncedLogFiles = files;
             }
             return CompletableFuture.completedFuture(null);

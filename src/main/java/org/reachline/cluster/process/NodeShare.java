@@ -18,6 +18,12 @@ record NodeShare(int threads, long memoryBytes) {
     /** A larger heap would need wide pointers. */
     private static final long LARGEST_HEAP_BYTES = 30L << 30;
 
+    /** The young generation is soon all resident, so it is small on a small node. */
+    private static final int YOUNG_FRACTION = 16;
+
+    private static final long LEAST_YOUNG_BYTES = 16 << 20;
+    private static final long YOUNG_BYTES_PER_THREAD = 64 << 20;
+
     static NodeShare of(Layout layout) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -31,10 +37,9 @@ record NodeShare(int threads, long memoryBytes) {
 
     /** Returns the flags that make a JVM size itself for this share and not for the machine. */
     String javaOptions() {
-        return "-XX:ActiveProcessorCount=%d -Xms32m -Xmn%dm -Xmx%dm"
-                .formatted(
-                        threads,
-                        Math.min(24, 8 + 8 * threads),
-                        Math.min(memoryBytes + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES) >> 20);
+        long youngBytes = Math.clamp(memoryBytes / YOUNG_FRACTION, LEAST_YOUNG_BYTES, threads * YOUNG_BYTES_PER_THREAD);
+        long heapBytes = Math.min(memoryBytes + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES);
+        return "-XX:ActiveProcessorCount=%d -Xmn%dm -Xms%dm -Xmx%dm"
+                .formatted(threads, youngBytes >> 20, (2 * youngBytes) >> 20, heapBytes >> 20);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.task.Witness;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ final class Contest {
     private static final int INTERVAL_GROWTH = 4;
     private static final int CHALLENGER_HANDICAP = 4;
 
-    private final Task task;
+    private final TimeScale scale;
+private final Task task;
     private final Workshop workshop;
     private final Budget budget;
     private final List<ComponentUse> components = new ArrayList<>();
@@ -38,7 +40,8 @@ final class Contest {
     }
 
     Contest(Task task, Workshop workshop, Budget budget) {
-        this.task = task;
+        scale = TimeScale.of(task.model());
+this.task = scale.shrink(task);
         this.workshop = workshop;
         nextChallenge = workshop.tuning().challengeWork();
         this.budget = budget;
@@ -54,7 +57,8 @@ final class Contest {
         }
         long built = components.stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
-        return new Composition(new Outcome(true, outcome.shares(), outcome.witnesses(), work), List.copyOf(components));
+        List<Witness> witnesses = outcome.witnesses().stream().map(scale::stretch).toList();
+return new Composition(new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components));
     }
 
     private void used(int configuration, Instance instance, boolean built) {

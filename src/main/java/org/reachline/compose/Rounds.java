@@ -130,11 +130,8 @@ final class Rounds implements AutoCloseable {
     /** A wait after the last move is no part of a path. */
     private static void delayFirst(Deque<Move> moves) {
         if (!moves.isEmpty()) {
-            moves.addFirst(
-                    switch (moves.removeFirst()) {
-                        case Move.Fire fire -> new Move.Fire(fire.delay() + 1, fire.transitions());
-                        case Move.Reconfigure change -> new Move.Reconfigure(change.delay() + 1, change.switchIndex());
-                    });
+            Move first = moves.removeFirst();
+            moves.addFirst(Moves.withDelay(first, first.delay() + 1));
         }
     }
 }

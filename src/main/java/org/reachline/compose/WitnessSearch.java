@@ -18,10 +18,12 @@ final class WitnessSearch {
     private final List<Target> targets;
     private final Map<Target, Witness> found = new HashMap<>();
     private long forwardCredit;
+private final List<Forest.Root> visited;
 
     WitnessSearch(SymbolicTask task, Reachability reachability, long headStartWork) {
         forwardCredit = headStartWork;
         this.task = task;
+visited = task.holdEach(_ -> Forest.EMPTY);
         this.reachability = reachability;
         targets = task.modes.stream()
                 .flatMap(mode -> Target.all(task, mode).stream()
@@ -41,14 +43,15 @@ final class WitnessSearch {
             while (!found.containsKey(target)) {
                 long before = task.forest.meter.work();
                 if (forwardCredit > 0) {
-                    forward.advance((_, starts) -> starts);
+                    int wv = Integer.getInteger("wv", 0);
+ forward.advance((mode, starts) -> { var seen = visited.get(mode.index()); if (wv == 0) return starts; int fresh = task.forest.difference(starts, seen.get()); seen.add(starts); return wv == 1 ? fresh : seen.get(); });
                     targets.stream()
                             .filter(open -> !found.containsKey(open))
                             .forEach(open -> forward.witness(open).ifPresent(witness -> found.put(open, witness)));
                     forwardCredit -= task.forest.meter.work() - before;
                 } else {
                     if (approach.widen()) {
-                        found.put(target, follow(approach, target));
+                        found.put(target, follow(approach, target)); if (Boolean.getBoolean("v")) System.err.println("backward");
                     }
                     forwardCredit += task.forest.meter.work() - before;
                 }

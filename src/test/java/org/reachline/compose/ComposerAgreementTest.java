@@ -2,7 +2,11 @@ package org.reachline.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.util.Objects.requireNonNullElse;
+import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -44,6 +48,22 @@ class ComposerAgreementTest {
                     "seed " + seed);
         });
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void answersTasksWhoseTimersShareAFactor() {
+        long scaled = LongStream.range(0, SEEDS)
+                .parallel()
+                .filter(seed -> {
+                    Task task = Task.of(Models.parse(tripled(RandomModels.draft(seed).text())));
+                    boolean small = PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).isPresent();
+                    if (small) {
+                        assertAgrees(task, "seed " + seed);
+                    }
+                    return small && TimeScale.of(task.model()).unit() > 1;
+                })
+                .count();
+        assertThat(scaled).isGreaterThan(SEEDS / 25);
     }
 
     @Test
@@ -98,6 +118,12 @@ class ComposerAgreementTest {
                     .allMatch(witness ->
                             task.entries().contains(witness.entry()) && PlainExplorer.confirms(task.model(), witness));
         }
+    }
+
+    /** Multiplies every bound by three; one that is a parameter becomes 3. */
+    private static String tripled(String text) {
+        UnaryOperator<String> triple = bound -> bound.equals("inf") ? bound : String.valueOf(3 * requireNonNullElse(Ints.tryParse(bound), 1));
+        return Pattern.compile("\\[(\\w+), (\\w+)]").matcher(text).replaceAll(interval -> "[" + triple.apply(interval.group(1)) + ", " + triple.apply(interval.group(2)) + "]");
     }
 
     private static String plainNet(SplittableRandom random) {

@@ -64,25 +64,11 @@ public final class ComponentLayouts {
                         0, model.configurations().size())
                 .mapToObj(this::signals)
                 .toList();
-        int[] order = LinearOrder.of(new Hypergraph(families.size(), graphs));
-        if (lean(order) < 0) {
-            Ints.reverse(order);
-        }
-        if (Boolean.getBoolean("rev")) {
-            Ints.reverse(order);
-        }
-        if (System.getProperty("order") != null) {
-            List<String> names = List.of(System.getProperty("order").split(","));
-            order = Arrays.stream(order)
-                    .boxed()
-                    .sorted(Comparator.comparingInt(f -> names.indexOf(
-                            families.get(f).getFirst().site().instance().path())))
-                    .mapToInt(x -> x)
-                    .toArray();
-        }
-        int[] order2 = order;
+        Hypergraph graph = new Hypergraph(families.size(), graphs);
+        int[] order = Orientation.of(graph, LinearOrder.of(graph), family -> families.get(family).stream().anyMatch(part -> !part.component().startsAtRest()));
+        if (Boolean.getBoolean("rev")) { Ints.reverse(order); }
         return IntStream.range(0, model.configurations().size())
-                .mapToObj(configuration -> layout(configuration, order2))
+                .mapToObj(configuration -> layout(configuration, order))
                 .toList();
     }
 
@@ -131,19 +117,6 @@ public final class ComponentLayouts {
                 })
                 .forEach(source -> signals.add(new int[] {source, family})));
         return new Hypergraph.Layer(present.keySet(), signals);
-    }
-
-    /** Positive if the components that are busy from the start lie low, so that those above them can stand still. */
-    private long lean(int[] order) {
-        long lean = 0;
-        for (int position = 0; position < order.length; position++) {
-            for (Part part : families.get(order[position])) {
-                if (!part.component().startsAtRest()) {
-                    lean += 2L * position - (order.length - 1);
-                }
-            }
-        }
-        return lean;
     }
 
     private Layout layout(int configuration, int[] order) {

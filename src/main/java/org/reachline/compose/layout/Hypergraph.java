@@ -51,15 +51,29 @@ final class Hypergraph {
 
     /** Returns all vertices by their distance from one. */
     int[] breadthFirst(int start) {
+        return walk(start, new int[size]);
+    }
+
+    /** Returns a number for each vertex, which it shares with just those that it is connected to. */
+    int[] connectedGroups() {
+        int[] groups = new int[size];
+        walk(0, groups);
+        return groups;
+    }
+
+    private int[] walk(int start, int[] groups) {
         int[] order = new int[size];
         BitSet seen = new BitSet();
         Set<Edge> followed = Collections.newSetFromMap(new IdentityHashMap<>());
         int length = 0;
+        int group = 0;
         for (int done = 0; done < size; done++) {
             if (done == length) {
                 order[length++] = done == 0 ? start : seen.nextClearBit(0);
                 seen.set(order[done]);
+                group++;
             }
+            groups[order[done]] = group;
             for (Edge edge : incident[order[done]]) {
                 if (followed.add(edge)) {
                     for (int vertex : edge.vertices()) {

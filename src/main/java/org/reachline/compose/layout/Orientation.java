@@ -1,0 +1,40 @@
+package org.reachline.compose.layout;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+
+/**
+ * Turns an order so that components which start at rest lie above those that start busy. Time can only be saturated
+ * below components at rest, so a line is best read against the flow of its parts, with free-running clocks last.
+ */
+final class Orientation {
+    private Orientation() {}
+
+    /** Turns each connected group of vertices by itself, and puts the busiest groups lowest. */
+    static int[] of(Hypergraph graph, int[] order, IntPredicate startsBusy) {
+        int[] groupOf = graph.connectedGroups();
+        return Arrays.stream(order)
+                .boxed()
+                .collect(Collectors.groupingBy(vertex -> groupOf[vertex], LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingDouble(
+                        group -> (double) group.stream().filter(startsBusy::test).count() / group.size()))
+                .flatMap(group -> (lean(group, startsBusy) < 0 ? group.reversed() : group).stream())
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    /** Positive if the busy vertices lie low on the whole. */
+    private static long lean(List<Integer> group, IntPredicate startsBusy) {
+        return IntStream.range(0, group.size())
+                .filter(position -> startsBusy.test(group.get(position)))
+                .mapToLong(position -> 2L * position - (group.size() - 1))
+                .sum();
+    }
+}

@@ -70,7 +70,7 @@ final class Attempt {
                     .map(mode -> Census.of(symbolic, mode, reachability))
                     .toList();
             long t2 = System.nanoTime();
-            List<Witness> witnesses = new WitnessSearch(symbolic, reachability, tuning.witnessHeadStartWork()).find();
+            List<Witness> witnesses = new WitnessSearch(symbolic, reachability).find(tuning);
             if (Boolean.getBoolean("t"))
                 System.err.printf(
                         "[reach %d census %d witness %d work %dk] ",

@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.task.Witness;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.reachline.space.SpaceLimitException;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
+import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
 /**
@@ -23,7 +23,7 @@ final class Contest {
     private static final int CHALLENGER_HANDICAP = 4;
 
     private final TimeScale scale;
-private final Task task;
+    private final Task task;
     private final Workshop workshop;
     private final Budget budget;
     private final List<ComponentUse> components = new ArrayList<>();
@@ -41,7 +41,7 @@ private final Task task;
 
     Contest(Task task, Workshop workshop, Budget budget) {
         scale = TimeScale.of(task.model());
-this.task = scale.shrink(task);
+        this.task = scale.shrink(task);
         this.workshop = workshop;
         nextChallenge = workshop.tuning().challengeWork();
         this.budget = budget;
@@ -57,8 +57,9 @@ this.task = scale.shrink(task);
         }
         long built = components.stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
-        List<Witness> witnesses = outcome.witnesses().stream().map(scale::stretch).toList();
-return new Composition(new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components));
+        List<Witness> witnesses =
+                outcome.witnesses().stream().map(scale::stretch).toList();
+        return new Composition(new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components));
     }
 
     private void used(int configuration, Instance instance, boolean built) {

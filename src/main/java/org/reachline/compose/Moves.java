@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import org.reachline.model.Move;
+
 /** Changes the moves of a path under construction. */
 final class Moves {
     private Moves() {}

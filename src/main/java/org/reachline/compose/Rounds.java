@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,8 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.Images;
-import org.reachline.compose.diagram.Relation;
 import org.reachline.model.Move;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
@@ -43,14 +39,14 @@ final class Rounds implements AutoCloseable {
                         mode -> mode.saturation().close(starts.get(mode.index()).get()))));
     }
 
-    /** Returns a path to a target if the last round meets it. No earlier round may do so, or the path could idle. */
-    Optional<Witness> witness(Target target) {
+    /** Returns a path to a target if the last round meets it, unless the meter passes the limit first. No earlier round may meet it, or the path could idle. */
+    Optional<Witness> witness(Target target, long workLimit) {
         int met = target.select()
                 .applyAsInt(rounds.getLast()
                         .moments()
                         .get(target.goal().configuration())
                         .get());
-        return met == Forest.EMPTY ? Optional.empty() : Optional.of(walkBack(target.goal(), met));
+        return met == Forest.EMPTY ? Optional.empty() : walkBack(target.goal(), met, workLimit);
     }
 
     @Override
@@ -74,14 +70,26 @@ final class Rounds implements AutoCloseable {
         return starts;
     }
 
-    private Witness walkBack(Goal goal, int met) {
+    private Optional<Witness> walkBack(Goal goal, int met, long workLimit) {
         Deque<Move> backward = new ArrayDeque<>();
         Mode mode = task.modes.get(goal.configuration());
         int targets = met;
         for (int index = rounds.size() - 1; ; index--) {
-            int[] start = stepsWithin(rounds.get(index), mode, targets, backward);
+            Round round = rounds.get(index);
+            Optional<StepRun> run = StepRun.between(
+                    task,
+                    mode,
+                    round.starts().get(mode.index()).get(),
+                    round.moments().get(mode.index()).get(),
+                    targets,
+                    workLimit);
+            if (run.isEmpty()) {
+                return Optional.empty();
+            }
+            run.orElseThrow().steps().reversed().forEach(backward::addFirst);
+            int[] start = run.orElseThrow().start();
             if (index == 0) {
-                return new Witness(goal, mode.index(), List.copyOf(backward));
+                return Optional.of(new Witness(goal, mode.index(), List.copyOf(backward)));
             }
             List<Forest.Root> before = rounds.get(index - 1).moments();
             targets = task.images.sources(
@@ -101,30 +109,6 @@ final class Rounds implements AutoCloseable {
                 }
             }
         }
-    }
-
-    /** Prepends the steps from one of a round's starts to one of the targets, and returns that start. */
-    private int[] stepsWithin(Round round, Mode mode, int targets, Deque<Move> moves) {
-        Relation step = mode.dynamics().step();
-        int starts = round.starts().get(mode.index()).get();
-        int moments = round.moments().get(mode.index()).get();
-        List<Integer> rings = new ArrayList<>(List.of(targets));
-        while (forest.intersection(starts, rings.getLast()) == Forest.EMPTY) {
-            int wider = forest.union(rings.getLast(), task.images.sources(moments, step, rings.getLast()));
-            checkState(wider != rings.getLast(), "a moment has no path from the start of its round");
-            rings.add(wider);
-        }
-        int[] start = forest.first(forest.intersection(starts, rings.removeLast()));
-        List<Move> steps = new ArrayList<>();
-        int[] state = start;
-        for (int ring : rings.reversed()) {
-            int[] next = forest.first(forest.intersection(task.images.image(forest.singleton(state), step), ring));
-            steps.add(new Move.Fire(
-                    0, Images.labels(step, state, next).stream().sorted().toList()));
-            state = next;
-        }
-        steps.reversed().forEach(moves::addFirst);
-        return start;
     }
 
     /** A wait after the last move is no part of a path. */

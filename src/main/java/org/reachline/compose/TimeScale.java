@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import com.google.common.math.LongMath;
 import java.util.List;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
@@ -8,7 +9,6 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
-import com.google.common.math.LongMath;
 
 /**
  * The longest unit in which a task can be timed. If every bound is a multiple of it and nothing can happen between its
@@ -27,7 +27,8 @@ record TimeScale(long unit) {
                 }
             }
         }
-        return new TimeScale(unit <= 1 || model.switches().stream().anyMatch(change -> keepsClock(model, change)) ? 1 : unit);
+        return new TimeScale(
+                unit <= 1 || model.switches().stream().anyMatch(change -> keepsClock(model, change)) ? 1 : unit);
     }
 
     Task shrink(Task task) {
@@ -52,7 +53,9 @@ record TimeScale(long unit) {
         return new Witness(
                 witness.goal(),
                 witness.entry(),
-                witness.moves().stream().map(move -> Moves.withDelay(move, move.delay() * unit)).toList());
+                witness.moves().stream()
+                        .map(move -> Moves.withDelay(move, move.delay() * unit))
+                        .toList());
     }
 
     private Transition shrink(Transition transition) {

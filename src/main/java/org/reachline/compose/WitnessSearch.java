@@ -5,25 +5,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Meter;
 import org.reachline.task.Witness;
 
 /**
- * Finds paths to goals that are known to be reachable. Most goals are near, and one run forward meets them all. For a
- * far one either end may be much the cheaper, so an {@link Approach} from the goal gets as much work as the run does.
+ * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short run
+ * forward meets the near goals by the quickest paths. Random walks meet most far ones. For any goal left, either end
+ * may be much the cheaper, so a run forward and an {@link Approach} from the goal get equal work until one succeeds.
  */
 final class WitnessSearch {
-
     private final SymbolicTask task;
+    private final Meter meter;
     private final Reachability reachability;
     private final List<Target> targets;
     private final Map<Target, Witness> found = new HashMap<>();
-    private long forwardCredit;
-private final List<Forest.Root> visited;
+    private long forwardLead;
 
-    WitnessSearch(SymbolicTask task, Reachability reachability, long headStartWork) {
-        forwardCredit = headStartWork;
+    WitnessSearch(SymbolicTask task, Reachability reachability) {
         this.task = task;
-visited = task.holdEach(_ -> Forest.EMPTY);
+        this.meter = task.forest.meter;
         this.reachability = reachability;
         targets = task.modes.stream()
                 .flatMap(mode -> Target.all(task, mode).stream()
@@ -31,29 +31,43 @@ visited = task.holdEach(_ -> Forest.EMPTY);
                 .toList();
     }
 
-    List<Witness> find() {
+    List<Witness> find(Tuning tuning) {
+        try (Rounds forward = new Rounds(task)) {
+            long workLimit = meter.work() + tuning.nearWitnessWork();
+            while (!open().isEmpty() && meter.work() < workLimit) {
+                advance(forward, workLimit);
+            }
+        }
+        try (RandomWalks walks = new RandomWalks(task, reachability, open())) {
+            found.putAll(walks.search(meter.work() + tuning.walkWork()));
+        }
         try (Rounds forward = new Rounds(task)) {
             targets.forEach(target -> race(forward, target));
         }
         return targets.stream().map(found::get).toList();
     }
 
+    private List<Target> open() {
+        return targets.stream().filter(target -> !found.containsKey(target)).toList();
+    }
+
+    private void advance(Rounds forward, long workLimit) {
+        forward.advance((_, starts) -> starts);
+        open().forEach(target -> forward.witness(target, workLimit).ifPresent(witness -> found.put(target, witness)));
+    }
+
     private void race(Rounds forward, Target target) {
         try (Approach approach = new Approach(task, reachability, target)) {
             while (!found.containsKey(target)) {
-                long before = task.forest.meter.work();
-                if (forwardCredit > 0) {
-                    int wv = Integer.getInteger("wv", 0);
- forward.advance((mode, starts) -> { var seen = visited.get(mode.index()); if (wv == 0) return starts; int fresh = task.forest.difference(starts, seen.get()); seen.add(starts); return wv == 1 ? fresh : seen.get(); });
-                    targets.stream()
-                            .filter(open -> !found.containsKey(open))
-                            .forEach(open -> forward.witness(open).ifPresent(witness -> found.put(open, witness)));
-                    forwardCredit -= task.forest.meter.work() - before;
-                } else {
+                long before = meter.work();
+                if (forwardLead > 0) {
                     if (approach.widen()) {
-                        found.put(target, follow(approach, target)); if (Boolean.getBoolean("v")) System.err.println("backward");
+                        found.put(target, follow(approach, target));
                     }
-                    forwardCredit += task.forest.meter.work() - before;
+                    forwardLead -= meter.work() - before;
+                } else {
+                    advance(forward, Long.MAX_VALUE);
+                    forwardLead += meter.work() - before;
                 }
             }
         }
@@ -68,7 +82,7 @@ visited = task.holdEach(_ -> Forest.EMPTY);
                     int useful = approach.onTheWay(passed, mode, starts);
                     return useful == Forest.EMPTY ? useful : task.forest.singleton(task.forest.first(useful));
                 });
-                witness = rounds.witness(target);
+                witness = rounds.witness(target, Long.MAX_VALUE);
             }
             return witness.orElseThrow();
         }

@@ -1,13 +1,13 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +30,9 @@ class ComposerAgreementTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 250);
 
     /** Splits every composite, builds every space on demand, tidies all the time and seeks paths from both ends. */
-    private static final Tuning AS_IF_LARGE = new Tuning(new Grain(0, 0), 0, 1, -2_000);
+    private static final Tuning AS_IF_LARGE = new Tuning(new Grain(0, 0), 0, 1, 0, 0);
+
+    private static final Tuning WALKING = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 5_000);
 
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Composer composer = new Composer(Store.NONE, memory);
@@ -55,8 +57,10 @@ class ComposerAgreementTest {
         long scaled = LongStream.range(0, SEEDS)
                 .parallel()
                 .filter(seed -> {
-                    Task task = Task.of(Models.parse(tripled(RandomModels.draft(seed).text())));
-                    boolean small = PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).isPresent();
+                    Task task = Task.of(
+                            Models.parse(tripled(RandomModels.draft(seed).text())));
+                    boolean small = PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT)
+                            .isPresent();
                     if (small) {
                         assertAgrees(task, "seed " + seed);
                     }
@@ -103,7 +107,7 @@ class ComposerAgreementTest {
 
     private void assertAgrees(Task task, String description) {
         Outcome expected = PlainExplorer.explore(task);
-        Workshop workshop = new Workshop(new Spaces(Store.NONE), List.of(memory), Tuning.DEFAULT);
+        Workshop workshop = new Workshop(new Spaces(Store.NONE), List.of(memory), WALKING);
         for (Outcome actual : List.of(
                 composer.compose(task, Budget.UNLIMITED).outcome(),
                 strained.compose(task, Budget.UNLIMITED).outcome(),
@@ -122,8 +126,12 @@ class ComposerAgreementTest {
 
     /** Multiplies every bound by three; one that is a parameter becomes 3. */
     private static String tripled(String text) {
-        UnaryOperator<String> triple = bound -> bound.equals("inf") ? bound : String.valueOf(3 * requireNonNullElse(Ints.tryParse(bound), 1));
-        return Pattern.compile("\\[(\\w+), (\\w+)]").matcher(text).replaceAll(interval -> "[" + triple.apply(interval.group(1)) + ", " + triple.apply(interval.group(2)) + "]");
+        UnaryOperator<String> triple =
+                bound -> bound.equals("inf") ? bound : String.valueOf(3 * requireNonNullElse(Ints.tryParse(bound), 1));
+        return Pattern.compile("\\[(\\w+), (\\w+)]")
+                .matcher(text)
+                .replaceAll(interval ->
+                        "[" + triple.apply(interval.group(1)) + ", " + triple.apply(interval.group(2)) + "]");
     }
 
     private static String plainNet(SplittableRandom random) {

@@ -140,7 +140,7 @@ class ComposerTest {
 
     private Composer challengedAfter(long work) {
         return new Composer(
-                Store.NONE, memory, new Tuning(Tuning.DEFAULT.grain(), Tuning.DEFAULT.tidyBytes(), work, 0));
+                Store.NONE, memory, new Tuning(Tuning.DEFAULT.grain(), Tuning.DEFAULT.tidyBytes(), work, 0, 0));
     }
 
     private Composition compose(String text) {

@@ -59,11 +59,11 @@ public final class Images {
         return forest.cache.put(operation, set, targets, forest.finish(result));
     }
 
-    /** Returns the labels along one path of the relation between two vectors that it pairs. */
+    /** Returns, ascending, the labels along one path of the relation between two vectors that it pairs. */
     public static List<Integer> labels(Relation relation, int[] source, int[] target) {
         List<Integer> labels = new ArrayList<>();
         checkArgument(follow(relation, 0, source, target, labels, new HashSet<>()), "the vectors are no pair");
-        return labels;
+        return labels.stream().sorted().toList();
     }
 
     private static boolean follow(

@@ -2,8 +2,6 @@ package org.reachline.compose.layout;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +63,14 @@ public final class ComponentLayouts {
                 .mapToObj(this::signals)
                 .toList();
         Hypergraph graph = new Hypergraph(families.size(), graphs);
-        int[] order = Orientation.of(graph, LinearOrder.of(graph), family -> families.get(family).stream().anyMatch(part -> !part.component().startsAtRest()));
-        if (Boolean.getBoolean("rev")) { Ints.reverse(order); }
+        int[] order = Orientation.of(
+                graph,
+                LinearOrder.of(graph),
+                family -> families.get(family).stream()
+                        .anyMatch(part -> !part.component().startsAtRest()));
+        if (Boolean.getBoolean("rev")) {
+            Ints.reverse(order);
+        }
         return IntStream.range(0, model.configurations().size())
                 .mapToObj(configuration -> layout(configuration, order))
                 .toList();

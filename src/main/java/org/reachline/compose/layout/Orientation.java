@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 
 /**
  * Turns an order so that components which start at rest lie above those that start busy. Time can only be saturated
@@ -23,8 +23,8 @@ final class Orientation {
                 .collect(Collectors.groupingBy(vertex -> groupOf[vertex], LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .sorted(Comparator.comparingDouble(
-                        group -> (double) group.stream().filter(startsBusy::test).count() / group.size()))
+                .sorted(Comparator.comparingDouble(group ->
+                        (double) group.stream().filter(startsBusy::test).count() / group.size()))
                 .flatMap(group -> (lean(group, startsBusy) < 0 ? group.reversed() : group).stream())
                 .mapToInt(Integer::intValue)
                 .toArray();

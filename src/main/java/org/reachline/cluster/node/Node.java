@@ -11,8 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.JobService;
@@ -23,6 +23,8 @@ import org.reachline.cluster.worker.Worker;
 import org.reachline.transport.NettyTransport;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One running node. Thread-safe.
@@ -31,8 +33,9 @@ import org.reachline.transport.Topic;
  * #close} or by a kill, costs only time.
  */
 public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final String CATALOG_FOLDER = "catalog";
-    private static final long MEMBERSHIP_POLL_MILLIS = 200;
+    private static final long POLL_MILLIS = 200;
 
     private final Closer parts;
     private final CatalogMember catalog;
@@ -59,6 +62,9 @@ public final class Node implements AutoCloseable {
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, () -> !listed || catalog.caughtUp())::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
         loop.start(roles);
+        var _ = whenCatalogMember()
+                .thenCompose(_ -> when(catalog::caughtUp))
+                .thenRun(() -> LOG.info("This catalog member has caught up"));
     }
 
     /** Prepares the folder of one of a new cluster's catalog members. This is done once, before its first start. */
@@ -93,13 +99,7 @@ public final class Node implements AutoCloseable {
 
     /** Completes when this node is a member of the catalog, which for most nodes is never. */
     public CompletableFuture<Void> whenCatalogMember() {
-        if (catalog.isMember()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        Executor later = CompletableFuture.delayedExecutor(MEMBERSHIP_POLL_MILLIS, TimeUnit.MILLISECONDS);
-        CompletableFuture<Void> member = new CompletableFuture<>();
-        later.execute(() -> pollMembership(member, later));
-        return member;
+        return when(catalog::isMember);
     }
 
     @Override
@@ -108,11 +108,18 @@ public final class Node implements AutoCloseable {
         parts.close();
     }
 
-    private void pollMembership(CompletableFuture<Void> member, Executor later) {
-        if (catalog.isMember()) {
-            member.complete(null);
+    private CompletableFuture<Void> when(BooleanSupplier condition) {
+        CompletableFuture<Void> met = new CompletableFuture<>();
+        poll(condition, met);
+        return met;
+    }
+
+    private void poll(BooleanSupplier condition, CompletableFuture<Void> met) {
+        if (condition.getAsBoolean()) {
+            met.complete(null);
         } else if (!closed) {
-            later.execute(() -> pollMembership(member, later));
+            CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
+                    .execute(() -> poll(condition, met));
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.OptionalLong;
  * the rest of the work does. While the first in the queue gathers its group, no later run takes a core.
  */
 final class Dispatcher {
-    private static final long BYTES_PER_STATE = 24;
+    private static final long BYTES_PER_STATE = 12;
 
     /** Two cores that exchange states gain too little over one. */
     private static final int SMALLEST_GROUP = 3;

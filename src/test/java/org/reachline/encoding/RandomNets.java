@@ -23,8 +23,12 @@ final class RandomNets {
         for (int transition = 0; transition < transitions; transition++) {
             int taken = 1 + random.nextInt(2);
             int put = random.nextInt(6) == 0 ? taken - 1 : taken;
-            text.append("transition t%d : %s -> %s"
-                    .formatted(transition, arcs(random, places, taken), arcs(random, places, put)));
+            String inputs = arcs(random, places, taken);
+            String outputs = arcs(random, places, put);
+            if (put == taken && random.nextInt(4) == 0) {
+                text.append("transition undo%d : %s -> %s\n".formatted(transition, outputs, inputs));
+            }
+            text.append("transition t%d : %s -> %s".formatted(transition, inputs, outputs));
             if (random.nextInt(4) == 0) {
                 text.append(" when p%d %s %d"
                         .formatted(random.nextInt(places), random.nextBoolean() ? "<" : ">=", 1 + random.nextInt(3)));

@@ -56,12 +56,12 @@ final class GeneralKernel implements Kernel {
         edges[index] = 0;
         block.horizons()[index] = stepper.visitSteps(source, (wait, transitions, count) -> {
             Block.checkEdges(++edges[index]);
+            for (int member = 0; member < count; member++) {
+                fired.set(transitions[member]);
+            }
             int hint = filter.hintFor(sourceHint, wait, transitions[0]);
             if (hint == StepFilter.SKIP) {
                 return true;
-            }
-            for (int member = 0; member < count; member++) {
-                fired.set(transitions[member]);
             }
             stepper.fire(source, wait, transitions, count, target);
             if (!packing.append(target, hint, out)) {

@@ -108,8 +108,10 @@ final class NetKernel implements Kernel {
         }
         long[] first = block.column(0);
         long[] skipped = bank.skipped();
+        long[] undoing = bank.undoing();
         for (int index = 0, size = block.size(); index < size; index++) {
-            long covered = skipped[(int) first[index] & (skipped.length - 1)] & other[index];
+            int hint = (int) first[index] & (skipped.length - 1);
+            long covered = skipped[hint] & (other[index] | undoing[hint]);
             enabled[index] = bank.withoutTwins(enabled[index] & ~covered);
         }
     }

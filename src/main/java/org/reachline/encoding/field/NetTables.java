@@ -32,6 +32,7 @@ final class NetTables {
      * @param runStarts those whose effect differs from that of the rank before
      * @param room allows those whose results fit
      * @param skipped for each hint, those that it skips
+     * @param undoing for each hint, those that it skips whatever was enabled in the predecessor
      */
     record Bank(
             int firstRank,
@@ -40,7 +41,8 @@ final class NetTables {
             long runStarts,
             MaskTable[] enabling,
             MaskTable[] room,
-            long[] skipped) {
+            long[] skipped,
+            long[] undoing) {
         /** Keeps the lowest bit of each run of equal effects: a carry from its start passes the zeros and stops there. */
         long withoutTwins(long mask) {
             long runEnds = runStarts >>> 1;
@@ -120,6 +122,14 @@ final class NetTables {
                 }
             }
         }
-        return new Bank(firstRank, possible, moving, runStarts, enabling.tables(), room.tables(), hints.skipped(word));
+        return new Bank(
+                firstRank,
+                possible,
+                moving,
+                runStarts,
+                enabling.tables(),
+                room.tables(),
+                hints.skipped(word),
+                hints.undoing(word));
     }
 }

@@ -11,6 +11,7 @@ import org.reachline.model.Transition;
 /** What the steps that one spontaneous transition starts may read and change, place by place. Immutable. */
 public final class Footprint {
     private final SortedMap<Integer, Use> uses = new TreeMap<>();
+    private final boolean alone;
 
     /**
      * One place's part in the steps. If {@code exact}, they need from {@code least} to {@code most} tokens there and add
@@ -53,7 +54,7 @@ public final class Footprint {
 
     public Footprint(Net net, int starter) {
         BitSet cascade = net.cascade(starter);
-        boolean alone = cascade.cardinality() == 1;
+        alone = cascade.cardinality() == 1;
         for (int index = cascade.nextSetBit(0); index >= 0; index = cascade.nextSetBit(index + 1)) {
             Transition transition = net.transition(index);
             for (Transition.Take take : transition.takes()) {
@@ -89,6 +90,11 @@ public final class Footprint {
             }
         });
         return changes;
+    }
+
+    /** Whether its only step never waits, and does nothing but add its {@link #changes()}. */
+    boolean isInstant() {
+        return alone && uses.values().stream().allMatch(use -> use.exact() || !use.writes());
     }
 
     private void add(int place, Use use) {

@@ -2,8 +2,11 @@ package org.reachline.encoding.hint;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.reachline.encoding.step.Nets;
 
 /**
@@ -11,15 +14,15 @@ import org.reachline.encoding.step.Nets;
  *
  * <p>A step has the rank of the spontaneous transition that starts it, and gives its result the hint of that rank.
  * Suppose that s was first reached from p by waiting d and firing a. A step b that leaves s <em>with no wait</em> may be
- * skipped if rank(b) &lt; rank(a) and the two swap: b can also fire in p after waiting d, and then a, with no further
- * wait, leads to the same state.
+ * skipped if it undoes a, so that its result is p. It may also be skipped if rank(b) &lt; rank(a) and the two swap: b
+ * can fire in p after waiting d, and then a, with no further wait, leads to the same state.
  *
  * <p>No state is lost, in whatever order the search runs. Claim: the result of every step b of every stored state s gets
- * stored. Induct on rank(b) from the top down, and within a rank on the time at which s was stored. If b is emitted
- * there is nothing to show. Otherwise p was stored before s, so the result q of b in p gets stored, by the inner
- * induction. The step a leaves q and has a higher rank, so its result gets stored, by the outer one; and that is the
- * result of b in s. Switches are never skipped and give the hint 0, which skips nothing. Every skipped step is also a
- * step of an earlier state, so each set of transitions that fires is emitted somewhere.
+ * stored. Induct on rank(b) from the top down, and within a rank on the time at which s was stored. If b is emitted or
+ * undoes a, there is nothing to show. Otherwise p was stored before s, so the result q of b in p gets stored, by the
+ * inner induction. The step a leaves q and has a higher rank, so its result gets stored, by the outer one; and that is
+ * the result of b in s. Switches are never skipped and give the hint 0, which skips nothing. A step that swaps is also a
+ * step of an earlier state, so each transition that is ever forced is in some step that is not skipped.
  *
  * <p>Neighbouring ranks share a hint when bits are short; it skips what all of them allow.
  */
@@ -33,6 +36,7 @@ public final class Hints {
     private final int ranks;
     private final int hints;
     private final long[][] skipped;
+    private final long[][] undoing;
 
     /**
      * Builds the tables.
@@ -43,9 +47,19 @@ public final class Hints {
         ranks = ranking.size();
         hints = Math.min(ranks, 1 << hintBits);
         skipped = new long[ranking.maskWords()][1 << hintBits];
+        undoing = new long[ranking.maskWords()][1 << hintBits];
+        if (hints > 1) {
+            findSwaps(ranking, bothEnabled);
+        }
+        if (hints == ranks) {
+            findUndoing(ranking);
+        }
+    }
+
+    private void findSwaps(Ranking ranking, boolean bothEnabled) {
         Map<Integer, Map<Footprint.Use, BitSet>> users = new HashMap<>();
         BitSet swapping = new BitSet();
-        for (int rank = 0; hints > 1 && rank < ranks; rank++) {
+        for (int rank = 0; rank < ranks; rank++) {
             if (rank > 0 && of(rank) != of(rank - 1)) {
                 swapping.set(0, rank);
             }
@@ -63,6 +77,23 @@ public final class Hints {
                 long[] words = swapping.toLongArray();
                 for (int word = 0; word < words.length; word++) {
                     skipped[word][of(rank)] = words[word];
+                }
+            }
+        }
+    }
+
+    private void findUndoing(Ranking ranking) {
+        Map<Map<Integer, Long>, List<Integer>> ranksByChanges = IntStream.range(0, ranks)
+                .filter(rank -> ranking.footprint(rank).isInstant())
+                .boxed()
+                .collect(Collectors.groupingBy(rank -> ranking.footprint(rank).changes()));
+        for (int hint = 1; hint < ranks; hint++) {
+            Map<Integer, Long> opposite = ranking.footprint(hint).changes();
+            opposite.replaceAll((_, change) -> -change);
+            if (ranking.footprint(hint).isInstant()) {
+                for (int rank : ranksByChanges.getOrDefault(opposite, List.of())) {
+                    undoing[rank / Long.SIZE][hint] |= 1L << rank;
+                    skipped[rank / Long.SIZE][hint] |= 1L << rank;
                 }
             }
         }
@@ -96,5 +127,10 @@ public final class Hints {
     /** Returns, for each hint, which of 64 ranks it skips. Callers do not change the array. */
     public long[] skipped(int maskWord) {
         return skipped[maskWord];
+    }
+
+    /** Returns those of {@link #skipped} that lead straight back to the predecessor. */
+    public long[] undoing(int maskWord) {
+        return undoing[maskWord];
     }
 }

@@ -33,6 +33,7 @@ final class PartTables {
      * The spontaneous transitions of 64 neighbouring ranks.
      *
      * @param possible those that no test rules out for good
+     * @param moving those whose steps may change the state
      * @param lone those with {@link Starter#results}
      * @param contested those that may start several steps at once
      * @param pressing allows those whose window, if any, is no longer open
@@ -41,6 +42,7 @@ final class PartTables {
     record Bank(
             int firstRank,
             long possible,
+            long moving,
             long lone,
             long contested,
             ChunkTable[] enabling,
@@ -102,12 +104,17 @@ final class PartTables {
         Arrays.setAll(lingering, part -> new long[refused[part].length]);
         boolean windows = net.rules().timing() == Rules.Timing.WINDOWS;
         long possible = 0;
+        long moving = 0;
         long lone = 0;
         long contested = 0;
         for (int rank = firstRank; rank < Math.min(firstRank + Long.SIZE, starters.length); rank++) {
             long bit = 1L << rank;
             Starter starter = starters[rank];
             possible |= net.mayPassTests(starter.transition()) ? bit : 0;
+            moving |= starter.results().length > 0
+                            && ranking.footprint(rank).changes().isEmpty()
+                    ? 0
+                    : bit;
             lone |= starter.results().length > 0 ? bit : 0;
             contested |= starter.situations().contested() ? bit : 0;
             Permit.of(net.transition(starter.transition()), layout).forEach((part, permit) -> {
@@ -121,6 +128,7 @@ final class PartTables {
         return new Bank(
                 firstRank,
                 possible,
+                moving,
                 lone,
                 contested,
                 complement(refused, eventful),

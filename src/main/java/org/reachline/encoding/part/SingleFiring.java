@@ -42,7 +42,7 @@ final class SingleFiring implements Firing {
     }
 
     private void fireLone(PartTables.Bank bank, Block moments, long[] enabled, StateBuffer out) {
-        int count = picks.list(enabled, moments.size(), bank.lone());
+        int count = picks.list(enabled, moments.size(), bank.lone() & bank.moving());
         int words = moments.words();
         long[] successors = out.reserve(count * words);
         int start = out.length();

@@ -40,14 +40,15 @@ final class Balancer {
     private long surveyedStates;
     private long patienceNanos = MIN_WASTE_NANOS;
 
-    /** The first layout has this epoch. */
-    Balancer(Session session, Shape shape, boolean spread, int epoch) {
+    /** The first layout has this epoch, and uses every worker if {@code spread} is set or the checkpoint is large. */
+    Balancer(Session session, Shape shape, Manifest base, boolean spread, int epoch) {
         this.shape = shape;
         group = session.group();
         int wide = session.environment().limits().wideStates();
         wideStates = (long) wide * (group.nodes() > 1 ? NETWORK_WIDTH_FACTOR : 1) + (long) wide / 16 * group.workers();
         soloStates = session.environment().memory().limitBytes() / 8 / shape.bytes();
-        layout = new Layout(epoch, shape.stateBits(), equalWeights(spread ? group.workers() : 1));
+        int owners = spread || base.states() >= 4 * wideStates ? group.workers() : 1;
+        layout = new Layout(epoch, Math.min(base.ownerBits(), shape.stateBits()), equalWeights(owners));
     }
 
     Layout layout() {
@@ -107,7 +108,7 @@ final class Balancer {
             patienceNanos *= 2;
             return change(layout.ownerBits(), weightsBySpeed(loads, meanNanos));
         }
-        if (counts.visited() > EARLY_STATES_PER_OWNER * layout.owners() || group.nodes() == 1) {
+        if (counts.visited() > EARLY_STATES_PER_OWNER * layout.owners()) {
             return false;
         }
         int bits = ownerBits(loads);

@@ -109,16 +109,18 @@ public final class Coordinator extends Actor implements Exploration {
     }
 
     private void startFrom(Manifest manifest) {
-        boolean spread = options.spread() > 1 || !manifest.segments().isEmpty();
+
         List<Order.Adoption> adoptions = manifest.adoptions(session.group());
         Shape shape = Shape.of(session.graph(manifest.encoding()));
-        balancer = new Balancer(session, shape, spread, epoch + 1);
+        balancer = new Balancer(session, shape, manifest, options.spread() > 1, epoch + 1);
         ledger = null;
         tracer = null;
         checkpoints.continueFrom(manifest);
         checkpointNanos = now();
         waves.enlist(
-                balancer.layout().owners(),
+                adoptions.isEmpty()
+                        ? balancer.layout().owners()
+                        : session.group().workers(),
                 plan,
                 () -> waves.send(new Order.Reset(manifest.encoding(), adoptions, manifest.peers(), false), report -> {
                     ledger = new Ledger(manifest, adoptions);
@@ -217,7 +219,10 @@ public final class Coordinator extends Actor implements Exploration {
         checkpointNanos = now();
         waves.send(new Order.Cut(), report -> {
             checkpoints.begin(
-                    ledger().cut(report.notesOf(Note.Unexpanded.class), handingOver),
+                    ledger().cut(
+                                    report.notesOf(Note.Unexpanded.class),
+                                    balancer().layout().ownerBits(),
+                                    handingOver),
                     report.notesOf(Note.Sealed.class));
             if (handingOver) {
                 handOver();

@@ -97,7 +97,7 @@ final class Ledger {
     }
 
     /** Returns the manifest of this cut, still without its segments. */
-    Manifest cut(List<Note.Unexpanded> unexpanded, boolean handedOver) {
+    Manifest cut(List<Note.Unexpanded> unexpanded, int ownerBits, boolean handedOver) {
         return new Manifest(
                 encoding(),
                 List.of(),
@@ -107,6 +107,7 @@ final class Ledger {
                 findings(),
                 resumedStates(),
                 bytesSent(),
+                ownerBits,
                 handedOver);
     }
 

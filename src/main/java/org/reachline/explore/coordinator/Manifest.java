@@ -17,6 +17,7 @@ import org.reachline.transport.Peer;
  * A checkpoint: everything that was logged, counted and found at one consistent cut.
  *
  * @param peers the nodes that hold its segments
+ * @param ownerBits at most this many bits were found to share the states out evenly
  * @param handedOver whether it ended a suspended attempt, so that resuming it follows no failure
  */
 record Manifest(
@@ -28,10 +29,12 @@ record Manifest(
         List<Note.Found> findings,
         long resumedStates,
         long bytesSent,
+        int ownerBits,
         boolean handedOver) {
     /** Returns the checkpoint of a run that has done nothing. */
     static Manifest empty(byte[] encoding) {
-        return new Manifest(encoding, List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, true);
+        return new Manifest(
+                encoding, List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, Integer.MAX_VALUE, true);
     }
 
     long states() {
@@ -40,10 +43,19 @@ record Manifest(
 
     Manifest withSegments(List<StoredSegment> stored, List<Peer> holders) {
         return new Manifest(
-                encoding, stored, holders, unexpanded, tallies, findings, resumedStates, bytesSent, handedOver);
+                encoding,
+                stored,
+                holders,
+                unexpanded,
+                tallies,
+                findings,
+                resumedStates,
+                bytesSent,
+                ownerBits,
+                handedOver);
     }
 
-    /** Gives each segment to a worker: on a member that holds it if there is one, and else the least loaded of all. */
+    /** Gives each segment to a worker: on the first member that holds it if there is one, and else the least loaded of all. */
     List<Order.Adoption> adoptions(Group group) {
         Map<Long, Integer> expanded =
                 unexpanded.stream().collect(Collectors.toMap(Note.Unexpanded::segment, Note.Unexpanded::from));
@@ -51,8 +63,10 @@ record Manifest(
         List<Order.Adoption> adoptions = new ArrayList<>();
         for (StoredSegment segment : segments) {
             List<Integer> near = segment.holders().stream()
-                    .flatMap(holder -> group.workersOn(holder).stream())
-                    .toList();
+                    .map(group::workersOn)
+                    .filter(workers -> !workers.isEmpty())
+                    .findFirst()
+                    .orElse(List.of());
             int keeper = (near.isEmpty() ? IntStream.range(0, loads.length).boxed() : near.stream())
                     .min(Comparator.comparingLong(worker -> loads[worker]))
                     .orElseThrow();

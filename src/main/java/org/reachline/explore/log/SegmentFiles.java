@@ -23,6 +23,7 @@ import org.reachline.transport.Peer;
 /** Moves one worker's segments between memory, its disk and other nodes. Used by that worker's thread. */
 final class SegmentFiles {
     private static final int MAX_WRITES = 4;
+    private static final int MAX_SPARE_ARRAYS = 2;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Session session;
@@ -64,7 +65,7 @@ final class SegmentFiles {
     /** Drops a segment's content if no cursor needs it and it can be read again. */
     void evictIfIdle(KeptSegment segment) {
         if (segment.content != null && segment.pins == 0 && segment.inFiles()) {
-            if (segment.content.states().length >= fullWords() && spareArrays.size() < MAX_WRITES) {
+            if (segment.content.states().length >= fullWords() && spareArrays.size() < MAX_SPARE_ARRAYS) {
                 spareArrays.push(segment.content.states());
             }
             segment.content = null;

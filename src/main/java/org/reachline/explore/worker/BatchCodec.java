@@ -12,6 +12,7 @@ final class BatchCodec {
     private static final byte PLANES = 1;
     private static final int MIN_COMPRESSED_STATES = 64;
     private static final int LEVEL = 1;
+    private static final int MODE = Integer.getInteger("codec", 1);
 
     private final Shape shape;
 
@@ -21,12 +22,23 @@ final class BatchCodec {
 
     /** Encodes states; {@code compress} is worth its time only for the network. */
     byte[] encode(long[] states, int count, boolean compress) {
-        if (!compress || count < MIN_COMPRESSED_STATES) {
+        if (!compress || MODE == 0 || count < MIN_COMPRESSED_STATES) {
             byte[] bytes = new byte[1 + count * shape.bytes() + Packing.PADDING_BYTES];
             Packing.write(shape, states, count, bytes, 1);
             return bytes;
         }
         int words = shape.words();
+        if (MODE == 2 && words == 1) {
+            Arrays.sort(states, 0, count);
+            for (int i = count - 1; i > 0; i--) {
+                states[i] -= states[i - 1];
+            }
+        }
+        if (MODE == 3) {
+            for (int i = count * words - 1; i >= words; i--) {
+                states[i] ^= states[i - words];
+            }
+        }
         byte[] planes = new byte[count * shape.bytes()];
         for (int plane = 0; plane < shape.bytes(); plane++) {
             for (int state = 0; state < count; state++) {
@@ -50,6 +62,16 @@ final class BatchCodec {
             for (int state = 0; state < count; state++) {
                 states[state * words + plane / Long.BYTES] |=
                         (planes[plane * count + state] & 0xFFL) << (plane * Byte.SIZE);
+            }
+        }
+        if (MODE == 2 && words == 1) {
+            for (int i = 1; i < count; i++) {
+                states[i] += states[i - 1];
+            }
+        }
+        if (MODE == 3) {
+            for (int i = words; i < count * words; i++) {
+                states[i] ^= states[i - words];
             }
         }
     }

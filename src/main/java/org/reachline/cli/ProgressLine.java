@@ -30,7 +30,7 @@ final class ProgressLine implements AutoCloseable {
     private final PrintWriter err;
     private final Supplier<Progress> progress;
     private final Supplier<String> remark;
-    private final Deque<Long> recentStates = new ArrayDeque<>(List.of(0L));
+    private final Deque<Long> recentStates = new ArrayDeque<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private boolean drawn;
@@ -84,21 +84,30 @@ final class ProgressLine implements AutoCloseable {
             return;
         }
         Progress now = progress.get();
-        long rate =
-                Math.max(0, now.states() - recentStates.getFirst()) * 1000 / (period.toMillis() * recentStates.size());
-        recentStates.addLast(now.states());
-        if (recentStates.size() > RATE_SAMPLES) {
-            recentStates.removeFirst();
-        }
-        String line = "%s, frontier %s, %s states/s, %s"
+        long rate = sampleRate(now.states());
+        String line = "%s, frontier %s, %s%s"
                 .formatted(
                         Words.count(now.states(), "state"),
                         Words.number(now.frontier()),
-                        Words.number(rate),
+                        rate == 0 ? "" : Words.number(rate) + " states/s, ",
                         remark.get());
         err.print(terminal ? ERASE + WRAPPING_OFF + line + WRAPPING_ON : line + "\n");
         err.flush();
         drawn = terminal;
+    }
+
+    /** Returns the states a second over the last few periods. A count of 0 may only mean that none has come in yet. */
+    private long sampleRate(long states) {
+        long rate = recentStates.isEmpty()
+                ? 0
+                : Math.max(0, states - recentStates.getFirst()) * 1000 / (period.toMillis() * recentStates.size());
+        if (states > 0) {
+            recentStates.addLast(states);
+        }
+        if (recentStates.size() > RATE_SAMPLES) {
+            recentStates.removeFirst();
+        }
+        return rate;
     }
 
     private void erase() {

@@ -2,6 +2,7 @@ package org.reachline.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.text.WordUtils;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
 
@@ -10,6 +11,8 @@ final class CounterexampleText {
     private static final int FIRST_STEPS = 10;
     private static final int LAST_STEPS = 30;
     private static final int MOST_REASONS = 40;
+    private static final int FIRED_WIDTH = 40;
+    private static final int CHANGES_WIDTH = 60;
 
     private CounterexampleText() {}
 
@@ -29,7 +32,7 @@ final class CounterexampleText {
         Table table = new Table(">Step", ">Time", "Fired", "Places changed");
         Playback.End end = new Playback(model).play(counterexample, step -> {
             if (step.number() > resumeAt || step.number() <= FIRST_STEPS) {
-                addRow(table, model, step);
+                addRows(table, model, step);
             } else if (step.number() == resumeAt) {
                 table.add(
                         "...",
@@ -49,13 +52,22 @@ final class CounterexampleText {
         return lines;
     }
 
-    private static void addRow(Table table, Model model, Step step) {
-        List<String> changes =
-                step.changes(model).stream().map(Markings::describe).toList();
-        table.add(
-                Words.number(step.number()),
-                Words.number(step.time()),
-                step.action(),
-                step.number() == 0 ? Words.some(Markings.describe(model, step.after())) : String.join(" ", changes));
+    private static void addRows(Table table, Model model, Step step) {
+        List<String> changes = step.number() == 0
+                ? List.of(Words.some(Markings.describe(model, step.after())))
+                : step.changes(model).stream().map(Markings::describe).toList();
+        List<String> fired = wrap(step.action(), FIRED_WIDTH);
+        List<String> changed = wrap(String.join(" ", changes), CHANGES_WIDTH);
+        for (int row = 0; row < Math.max(fired.size(), changed.size()); row++) {
+            table.add(
+                    row == 0 ? Words.number(step.number()) : "",
+                    row == 0 ? Words.number(step.time()) : "",
+                    row < fired.size() ? fired.get(row) : "",
+                    row < changed.size() ? changed.get(row) : "");
+        }
+    }
+
+    private static List<String> wrap(String text, int width) {
+        return WordUtils.wrap(text, width, "\n", false).lines().toList();
     }
 }

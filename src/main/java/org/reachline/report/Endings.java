@@ -28,8 +28,7 @@ public final class Endings {
         return switch (counterexample.kind()) {
             case DEADLOCK ->
                 Waiting.at(model, end).stream()
-                        .flatMap(
-                                waiting -> waiting.reasons().stream().map(reason -> waiting.instance() + ": " + reason))
+                        .flatMap(waiting -> waiting.reasons().stream().map(reason -> under(waiting.instance(), reason)))
                         .toList();
             case INVARIANT -> {
                 Configuration configuration = model.configurations().get(end.configuration());
@@ -40,6 +39,10 @@ public final class Endings {
                         .toList();
             }
         };
+    }
+
+    private static String under(String instance, String reason) {
+        return instance + ": " + (reason.startsWith(instance + ".") ? reason.substring(instance.length() + 1) : reason);
     }
 
     private static String tokens(Formula formula, Configuration configuration, State state) {

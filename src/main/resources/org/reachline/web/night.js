@@ -7,7 +7,7 @@ const MOST_COLUMNS = 120;
 
 export function nightView(root) {
   const summary = element("section");
-  const matrix = element("div", { className: "scroll" });
+  const matrix = element("div");
   const search = element("input", { type: "search", placeholder: "Filter by model or owner", oninput: drawMatrix });
   const findingsOnly = element("input", { type: "checkbox", onchange: drawMatrix });
   const legend = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
@@ -34,9 +34,9 @@ export function nightView(root) {
     const [listed, status] = await Promise.all([get(`jobs?limit=${MOST_JOBS}`), get("status")]);
     jobs = listed.jobs;
     const now = { states: status.progress.states, millis: performance.now() };
-    const rate = previous ? Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis)) : 0;
+    const rate = previous ? Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis)) : null;
     previous = now;
-    summary.replaceChildren(...progress(jobs, status, Math.round(rate)));
+    summary.replaceChildren(...progress(jobs, status, rate));
     const state = jobs.map((job) => `${job.job} ${job.status} ${job.progress.states}`).join() || "none";
     if (state !== drawn) drawMatrix();
     drawn = state;
@@ -66,7 +66,7 @@ function progress(jobs, { backlog, nodes }, rate) {
       tile(number(unanswered), "without a verdict", unanswered ? "violated" : ""),
       tile(number(backlog.running_jobs), "running"),
       tile(number(backlog.queued_jobs), "queued"),
-      tile(number(rate), "states/s"),
+      tile(rate === null ? "–" : number(Math.round(rate)), "states/s"),
       tile(number(nodes.length), "nodes"),
     ),
   ];

@@ -6,10 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
-import org.reachline.compose.layout.ComponentLayouts;
 import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
-import org.reachline.compose.layout.PlaceLayouts;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
@@ -48,14 +46,10 @@ final class Attempt {
     }
 
     /** Returns an outcome whose work holds only the explored states. */
-    Outcome run(Task task, boolean upsideDown, ComponentLayouts.Observer observer) {
+    Outcome run(Task task, boolean upsideDown, Layout.Observer observer) {
         Tuning tuning = workshop.tuning();
         try (meter) {
-            List<Layout> layouts = PlaceLayouts.of(task.model(), meter)
-                    .map(List::of)
-                    .orElseGet(() ->
-                            ComponentLayouts.of(task.model(), workshop.spaces(), tuning.grain(), meter, observer));
-            long t0 = System.nanoTime();
+            List<Layout> layouts = Layout.of(task.model(), workshop.spaces(), tuning.grain(), meter, observer);
             SymbolicTask symbolic = new SymbolicTask(
                     task,
                     upsideDown ? layouts.stream().map(Layout::reversed).toList() : layouts,
@@ -65,19 +59,10 @@ final class Attempt {
             reachability.run();
             searching = null;
             estimate(reachability);
-            long t1 = System.nanoTime();
             List<Share> shares = symbolic.modes.stream()
                     .map(mode -> Census.of(symbolic, mode, reachability))
                     .toList();
-            long t2 = System.nanoTime();
             List<Witness> witnesses = new WitnessSearch(symbolic, reachability).find(tuning);
-            if (Boolean.getBoolean("t"))
-                System.err.printf(
-                        "[reach %d census %d witness %d work %dk] ",
-                        (t1 - t0) / 1000000,
-                        (t2 - t1) / 1000000,
-                        (System.nanoTime() - t2) / 1000000,
-                        meter.work() / 1000);
             long explored = layouts.stream()
                     .flatMap(layout -> layout.levels().stream())
                     .mapToLong(Level::exploredStates)

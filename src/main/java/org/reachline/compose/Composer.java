@@ -25,7 +25,7 @@ public final class Composer {
     }
 
     /**
-     * Returns the complete answer, on the calling thread.
+     * Returns the complete answer, on the calling thread, whose stack should have a kilobyte for each instance.
      *
      * @throws NoVerdictException {@code OVER_BUDGET} or {@code OUT_OF_MEMORY} if the task does not suit composition,
      *     which says nothing about exploring it; or whatever the budget throws

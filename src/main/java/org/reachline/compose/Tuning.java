@@ -12,10 +12,5 @@ import org.reachline.compose.layout.Grain;
  * @param walkWork how long random walks are tried
  */
 record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long walkWork) {
-    static final Tuning DEFAULT = new Tuning(
-            new Grain(Integer.getInteger("grain", 500), 4_000),
-            Long.getLong("tb", 32) << 20,
-            Long.getLong("ch", 24_000_000),
-            Long.getLong("nw", 5_000_000),
-            Long.getLong("ww", 3_000_000));
+    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 5_000_000, 3_000_000);
 }

@@ -15,4 +15,17 @@ public record Space(List<State> states, List<Action> actions, List<int[]> moves)
     public int size() {
         return states.size();
     }
+
+    /** Whether there is a state in which time can pass and change nothing. */
+    public boolean canRest() {
+        for (int state = 0; state < size(); state++) {
+            int[] pairs = moves.get(state);
+            for (int index = 0; index < pairs.length; index += 2) {
+                if (pairs[index + 1] == state && actions.get(pairs[index]).kind() == Action.Kind.WAIT) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
 }

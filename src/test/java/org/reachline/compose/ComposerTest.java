@@ -67,6 +67,17 @@ class ComposerTest {
     }
 
     @Test
+    void splitsPlainModulesThatAreTooLargeIntoTheirPlaces() {
+        Composition composition = compose("""
+                module Pool { place a = 200, b, c transition x : a -> b transition y : b -> c transition z : c -> a }
+                configuration C { instance one : Pool instance two : Pool }
+                """);
+        assertThat(composition.outcome().shares().getFirst().states())
+                .isEqualTo(BigInteger.valueOf(202 * 201 / 2).pow(2));
+        assertThat(composition.components()).isEmpty();
+    }
+
+    @Test
     void rebuildsOnlyTheSpacesThatAnEditTouches() {
         assertThat(compose(Lines.wearing(3, 4, 2)).components()).hasSize(5).allMatch(ComponentUse::built);
         Composition edited = compose(Lines.wearing(3, 4, 3));

@@ -143,8 +143,6 @@ public final class Forest {
             cache.clear();
             liveBytes = nodes.usedBytes();
             nextTidyBytes = liveBytes;
-            if (Boolean.getBoolean("v"))
-                System.err.println("gc " + (bytes >> 10) + " -> " + (liveBytes >> 10) + " KiB, nodes " + nodes.count());
         }
     }
 

@@ -23,6 +23,7 @@ public final class Relations implements AutoCloseable {
     /** Returns the relation that has these arcs for each value. */
     public Relation of(IntFunction<Arc> rule) {
         charge(BYTES_PER_RELATION);
+        forest.meter.spend(WORK_PER_VALUE);
         return new Relation(forest.cache.newOperations(Relation.OPERATIONS), new MeteredRule(rule));
     }
 

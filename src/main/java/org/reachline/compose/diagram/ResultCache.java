@@ -7,7 +7,7 @@ final class ResultCache {
     static final int MISSING = -1;
 
     private static final int INITIAL_BITS = 12;
-    private static final int MAX_BITS = Integer.getInteger("cb", 23);
+    private static final int MAX_BITS = 22;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     private final Meter meter;

@@ -1,11 +1,12 @@
 package org.reachline.compose.layout;
 
-import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Meter;
@@ -22,58 +23,61 @@ import org.reachline.space.Spaces;
  * Lays out a modular task. An instance is one level if its space is small, and is split into its children if not. Kept
  * instances get the same grain and the same order in all configurations, so a switch maps level to level.
  */
-public final class ComponentLayouts {
+final class ComponentLayouts {
     private static final int WORK_PER_LOOK_UP = 1 << 14;
 
     private final Model model;
     private final Spaces spaces;
     private final Grain grain;
     private final Meter meter;
-    private final Observer observer;
+
     private final Kinship kinship;
     private final TokenCeiling ceiling;
     private final List<List<Part>> families = new ArrayList<>();
 
-    /** Hears of each instance that becomes a level. */
-    public interface Observer {
-        void used(int configuration, Instance instance, boolean built);
+    private record Part(Site site, Component component, Optional<Spaces.Found> found) {
+        boolean startsBusy() {
+            return !component.startsAtRest();
+        }
+
+        boolean isClock() {
+            return component.inputs().isEmpty()
+                    && found.filter(known -> !known.space().canRest()).isPresent();
+        }
     }
 
-    private record Part(Site site, Component component, Optional<Spaces.Found> found) {}
-
-    private ComponentLayouts(Model model, Spaces spaces, Grain grain, Meter meter, Observer observer) {
-        this.grain = grain;
+    ComponentLayouts(Model model, Spaces spaces, Grain grain, Meter meter) {
         this.model = model;
         this.spaces = spaces;
+        this.grain = grain;
         this.meter = meter;
-        this.observer = observer;
+
         kinship = new Kinship(model);
         ceiling = TokenCeiling.of(model);
+        kinship.topLevel().forEach(this::divide);
+    }
+
+    /** Whether every level has a complete space. */
+    boolean allComplete() {
+        return families.stream()
+                .flatMap(List::stream)
+                .allMatch(part -> part.found().isPresent());
     }
 
     /** Returns a layout for each configuration. */
-    public static List<Layout> of(Model model, Spaces spaces, Grain grain, Meter meter, Observer observer) {
-        return new ComponentLayouts(model, spaces, grain, meter, observer).layouts();
+    List<Layout> layouts(Layout.Observer observer) {
+        List<Integer> configurations =
+                IntStream.range(0, model.configurations().size()).boxed().toList();
+        Hypergraph graph = new Hypergraph(
+                families.size(), configurations.stream().map(this::signals).toList());
+        int[] order = Orientation.of(graph, LinearOrder.of(graph), having(Part::startsBusy), having(Part::isClock));
+        return configurations.stream()
+                .map(configuration -> layout(configuration, order, observer))
+                .toList();
     }
 
-    private List<Layout> layouts() {
-        kinship.topLevel().forEach(this::divide);
-        List<Hypergraph.Layer> graphs = IntStream.range(
-                        0, model.configurations().size())
-                .mapToObj(this::signals)
-                .toList();
-        Hypergraph graph = new Hypergraph(families.size(), graphs);
-        int[] order = Orientation.of(
-                graph,
-                LinearOrder.of(graph),
-                family -> families.get(family).stream()
-                        .anyMatch(part -> !part.component().startsAtRest()));
-        if (Boolean.getBoolean("rev")) {
-            Ints.reverse(order);
-        }
-        return IntStream.range(0, model.configurations().size())
-                .mapToObj(configuration -> layout(configuration, order))
-                .toList();
+    private IntPredicate having(Predicate<Part> property) {
+        return family -> families.get(family).stream().anyMatch(property);
     }
 
     private void divide(List<Site> family) {
@@ -123,15 +127,12 @@ public final class ComponentLayouts {
         return new Hypergraph.Layer(present.keySet(), signals);
     }
 
-    private Layout layout(int configuration, int[] order) {
+    private Layout layout(int configuration, int[] order, Layout.Observer observer) {
         List<ComponentLevel> levels = new ArrayList<>();
         for (int family : order) {
             for (Part part : families.get(family)) {
                 if (part.site().configuration() == configuration) {
                     levels.add(new ComponentLevel(part.component(), part.found(), ceiling, meter));
-                    if (Boolean.getBoolean("v"))
-                        System.err.print(part.site().instance().path() + ":"
-                                + part.found().map(f -> f.space().size()).orElse(-1) + " ");
                     observer.used(
                             configuration,
                             part.site().instance(),
@@ -139,7 +140,6 @@ public final class ComponentLayouts {
                 }
             }
         }
-        if (Boolean.getBoolean("v")) System.err.println();
         if (levels.isEmpty()) {
             levels.add(new ComponentLevel(cut(configuration, List.of()), Optional.empty(), ceiling, meter));
         } else if (levels.size() > Layout.MAX_LEVELS) {

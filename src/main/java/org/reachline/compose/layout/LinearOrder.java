@@ -4,15 +4,14 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Searches for an order of a hypergraph with a small total span. It starts from several breadth-first orders, pulls
- * vertices to the centres of their edges, then moves them one by one. Deterministic, and bounded in work.
+ * Searches for an order of a hypergraph with a small total span. It starts from the best order of a coarser graph and from several breadth-first orders, pulls vertices to the centres of their edges, then moves them one by one. Deterministic, and bounded in work.
  */
 final class LinearOrder {
-    private static final int MAX_STARTS = Integer.getInteger("starts", 6);
+    private static final int MAX_STARTS = 6;
     private static final int FEW_VERTICES = 10;
     private static final int PULLS = 20;
     private static final int REACH = 32;
-    private static final long MAX_WORK = Long.getLong("ow", 4_000_000);
+    private static final long MAX_WORK = 4_000_000;
 
     private final Hypergraph graph;
     private long workLeft;
@@ -29,7 +28,7 @@ final class LinearOrder {
 
     private int[] best() {
         Arrangement best = arrange(IntStream.range(0, graph.size).toArray());
-        if (graph.size > FEW_VERTICES && !Boolean.getBoolean("nocoarse")) {
+        if (graph.size > FEW_VERTICES) {
             Coarsening coarse = new Coarsening(graph);
             if (coarse.size() < graph.size * 9 / 10) {
                 best = arrange(coarse.expand(new LinearOrder(coarse.graph(), workLeft / 2).best()));

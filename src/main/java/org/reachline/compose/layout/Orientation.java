@@ -1,5 +1,6 @@
 package org.reachline.compose.layout;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,10 +14,24 @@ import java.util.stream.IntStream;
  * below components at rest, so a line is best read against the flow of its parts, with free-running clocks last.
  */
 final class Orientation {
+    private static final int MAX_CLOCKS = 2;
+
     private Orientation() {}
 
-    /** Turns each connected group of vertices by itself, and puts the busiest groups lowest. */
-    static int[] of(Hypergraph graph, int[] order, IntPredicate startsBusy) {
+    /**
+     * Turns each connected group of vertices by itself, and puts the busiest groups lowest. Clocks, which read nothing and never rest, go
+     * to the very bottom, unless they are so many that this would tear the order apart.
+     */
+    static int[] of(Hypergraph graph, int[] order, IntPredicate startsBusy, IntPredicate isClock) {
+        int[] clocks = Arrays.stream(order).filter(isClock).toArray();
+        if (clocks.length > MAX_CLOCKS) {
+            return turned(graph, order, startsBusy);
+        }
+        return Ints.concat(
+                turned(graph, Arrays.stream(order).filter(isClock.negate()).toArray(), startsBusy), clocks);
+    }
+
+    private static int[] turned(Hypergraph graph, int[] order, IntPredicate startsBusy) {
         int[] groupOf = graph.connectedGroups();
         return Arrays.stream(order)
                 .boxed()

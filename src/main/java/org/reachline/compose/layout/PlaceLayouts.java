@@ -3,7 +3,6 @@ package org.reachline.compose.layout;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,23 +14,22 @@ import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.space.SpaceLimitException;
 
-/** Lays out a task that is one plain Petri net, which has no modules to serve as components. */
-public final class PlaceLayouts {
+/** Lays out a plain Petri net with a level for each place. */
+final class PlaceLayouts {
     private PlaceLayouts() {}
 
-    /** Returns the layout of the task's only configuration, or nothing if the task is not such a net. */
-    public static Optional<Layout> of(Model model, Meter meter) {
+    /** Whether a model is one configuration with places, and without time, events or concurrent firing. */
+    static boolean suit(Model model) {
         Configuration net = model.configurations().getFirst();
-        boolean plain = model.configurations().size() == 1
+        return model.configurations().size() == 1
                 && model.rules().firing() == Rules.Firing.SINGLE
-                && net.instances().size() == 1
-                && net.instances().getFirst().children().isEmpty()
                 && !net.places().isEmpty()
                 && net.transitions().stream().allMatch(Transition::spontaneous)
                 && Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0);
-        if (!plain) {
-            return Optional.empty();
-        }
+    }
+
+    static Layout of(Model model, Meter meter) {
+        Configuration net = model.configurations().getFirst();
         if (net.places().size() > Layout.MAX_LEVELS) {
             throw new SpaceLimitException("the net has more than " + Layout.MAX_LEVELS + " places");
         }
@@ -41,13 +39,13 @@ public final class PlaceLayouts {
                 net.places().size(),
                 List.of(new Hypergraph.Layer(
                         IntStream.range(0, net.places().size()).boxed().collect(Collectors.toSet()), edges))));
-        if (lean(order, edges) < 0 != Boolean.getBoolean("rev")) {
+        if (lean(order, edges) < 0) {
             Ints.reverse(order);
         }
         TokenCeiling ceiling = TokenCeiling.of(model);
-        return Optional.of(new Layout.OfPlaces(Arrays.stream(order)
+        return new Layout.OfPlaces(Arrays.stream(order)
                 .mapToObj(place -> new PlaceLevel(place, net.places().get(place).tokens(), ceiling, meter))
-                .toList()));
+                .toList());
     }
 
     private static int[] touched(Transition transition) {

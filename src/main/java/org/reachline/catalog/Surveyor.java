@@ -33,6 +33,7 @@ final class Surveyor {
     private final Function<Survey, Optional<Floor>> admission;
     private final Stopwatch sinceSurvey = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
+    private boolean reportedCatchUp;
     private List<Peer> heardOf = List.of();
 
     Surveyor(Transport transport, Replica replica, Function<Survey, Optional<Floor>> admission) {
@@ -43,6 +44,10 @@ final class Surveyor {
 
     /** Takes a survey if one is due, which blocks for a short while. */
     Optional<Survey> survey() {
+        if (!reportedCatchUp && replica.hasCaughtUp()) {
+            reportedCatchUp = true;
+            LOG.info("This catalog member has caught up, and counts again");
+        }
         if (replica.hasCaughtUp() && sinceSurvey.elapsed().compareTo(REST) < 0) {
             return Optional.empty();
         }

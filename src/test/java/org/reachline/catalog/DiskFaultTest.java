@@ -130,7 +130,7 @@ class DiskFaultTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aMemberThatCannotWriteAcknowledgesNothingAndRecoversByItself(boolean onLeader) throws IOException {
-        Tuning steady = new Tuning(Tuning.DEFAULT.electionTimeout(), TestGroup.QUICK.snapshotAfterBytes());
+        Tuning steady = new Tuning(Tuning.DEFAULT.electionTimeout().dividedBy(2), TestGroup.QUICK.snapshotAfterBytes());
         try (TestGroup group = new TestGroup(root, 2, steady, Survey::floor)) {
             group.put("job", "first");
             String leader = group.leader();

@@ -41,7 +41,7 @@ class TortureTest {
                 List<String> badDisks = shuffled.subList(0, size / 2);
                 for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
                     writeForAWhile(group, history, random);
-                    inject(group, badDisks, random);
+                    inject(group, badDisks, () -> writeForAWhile(group, history, random), random);
                 }
                 writeForAWhile(group, history, random);
                 group.network.heal();
@@ -69,10 +69,11 @@ class TortureTest {
         }
     }
 
-    private static void inject(TestGroup group, List<String> badDisks, SplittableRandom random) throws IOException {
+    private static void inject(TestGroup group, List<String> badDisks, Runnable write, SplittableRandom random)
+            throws IOException {
         String any = pick(group.names, random);
         String leaderOrAny = group.leads().keySet().stream().findFirst().orElse(any);
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(14)) {
             case 0 -> group.stop(any);
             case 1 -> group.stop(leaderOrAny);
             case 2 -> group.network.isolate(leaderOrAny);
@@ -83,8 +84,24 @@ class TortureTest {
                 group.stop(group.names);
                 startAll(group);
             }
+            case 8, 9 -> loseTheLastSoundHolder(group, badDisks, write);
             default -> tamper(group, pick(badDisks, random), random.split());
         }
+    }
+
+    /** Lets writes reach only the bad disks and one sound one, then wipes the former and stops the latter. */
+    private static void loseTheLastSoundHolder(TestGroup group, List<String> badDisks, Runnable write)
+            throws IOException {
+        List<String> sound = group.except(badDisks.toArray(String[]::new));
+        sound.stream().skip(1).forEach(group.network::isolate);
+        write.run();
+        group.stop(sound.getFirst());
+        group.stop(badDisks);
+        for (String name : badDisks) {
+            group.wipe(name);
+        }
+        group.network.heal();
+        group.start(badDisks);
     }
 
     private static void tamper(TestGroup group, String name, SplittableRandom random) throws IOException {

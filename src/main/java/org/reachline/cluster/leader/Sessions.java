@@ -29,11 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Sessions {
     private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
 
-    /** When this many nodes and a quarter of all fall quiet together, the likelier cause is the leader's own load. */
-    private static final int MASS_SILENCE_NODES = 3;
-
-    private static final long MASS_SILENCE_MILLIS = 8_000;
-
     /** A longer gap between two looks means that the leader itself stood still, which is held against no worker. */
     private static final long STALL_MILLIS = 500;
 
@@ -43,6 +38,7 @@ final class Sessions {
     private final Map<Long, Session> byNumber = new LinkedHashMap<>();
     private final Map<String, Long> latestByNode = new HashMap<>();
     private final Set<Session> withNews = new LinkedHashSet<>();
+    private final Patience patience = new Patience();
     private Order.Directory directory = new Order.Directory(List.of(), List.of());
     private long lastNumber;
     private long lookedMillis;
@@ -50,7 +46,7 @@ final class Sessions {
     private final class Session {
         final Peer peer;
         final Channel<Order> channel;
-        long heardMillis;
+        long heardMillis = environment.nowMillis();
 
         Session(Peer peer, long number) {
             this.peer = peer;
@@ -91,6 +87,7 @@ final class Sessions {
         if (session == null) {
             return false;
         }
+        patience.heardAfter(environment.nowMillis() - session.heardMillis, environment.nowMillis());
         session.heardMillis = environment.nowMillis();
         List<Report> news = session.channel.receive(frame, environment.nowMillis());
         scheduler.hear(session.peer.name(), reports.vitals(), news);
@@ -123,8 +120,8 @@ final class Sessions {
                     .forEach(session -> session.heardMillis = Math.min(nowMillis, session.heardMillis + gapMillis));
         }
         int quiet = silentFor(Heartbeats.QUIET_MILLIS).size();
-        boolean massSilence = quiet >= MASS_SILENCE_NODES && quiet > byNumber.size() / 4;
-        for (Session session : silentFor(massSilence ? MASS_SILENCE_MILLIS : Heartbeats.DEAD_MILLIS)) {
+
+        for (Session session : silentFor(patience.millis(quiet, byNumber.size()))) {
             close(session, "silent for " + (nowMillis - session.heardMillis) + " ms");
         }
         byNumber.values().forEach(Session::flush);

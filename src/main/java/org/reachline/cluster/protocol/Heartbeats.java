@@ -8,7 +8,7 @@ public final class Heartbeats {
     /** A worker that has been silent for this long gets no new work. */
     public static final long QUIET_MILLIS = 1_200;
 
-    /** A worker that has been silent for this long is given up. */
+    /** A worker that has been silent for this long is given up, unless there are signs of overload. */
     public static final long DEAD_MILLIS = 3_000;
 
     /** A worker that has not heard the leader for this long looks for another. */

@@ -17,6 +17,9 @@ final class Drivers {
     /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
     private static final int JOBS_PER_NODE = 16;
 
+    /** Jobs go to this many nodes while those have room: each new driver must compile the code and link to the store. */
+    private static final int USUAL_DRIVERS = 48;
+
     private static final int MOST_LOST_DRIVERS = 30;
 
     private static final Comparator<Host> LEAST_BUSY =
@@ -81,7 +84,7 @@ final class Drivers {
                             .thenComparingLong(
                                     candidate -> candidate.undriven.getFirst().sequence()))
                     .orElseThrow();
-            Host host = Collections.min(usable, LEAST_BUSY);
+            Host host = leastBusy(usable);
             if (host.driven.size() >= (owner.drivenJobs == 0 ? 2 * JOBS_PER_NODE : JOBS_PER_NODE)) {
                 return;
             }
@@ -103,6 +106,13 @@ final class Drivers {
                         "gave up after " + MOST_LOST_DRIVERS + " nodes were lost while they ran this job");
             }
         }
+    }
+
+    /** Prefers the end of the list, since tasks prefer its start. */
+    private static Host leastBusy(List<Host> usable) {
+        Host usual =
+                Collections.min(usable.subList(Math.max(0, usable.size() - USUAL_DRIVERS), usable.size()), LEAST_BUSY);
+        return usual.driven.size() < JOBS_PER_NODE ? usual : Collections.min(usable, LEAST_BUSY);
     }
 
     private void assign(Job job, Host host) {

@@ -160,6 +160,18 @@ class SchedulingTest {
     }
 
     @Test
+    void aSlowNodeIsNotGivenUpWhileOthersAreLateToo() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", spread(8), tasks(0, 1, 2e8));
+        cluster.time.pass(2_000);
+        cluster.nodes.get(6).pause(2_000);
+        cluster.time.pass(5_000);
+        cluster.nodes.get(7).pause(4_000);
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(1);
+    }
+
+    @Test
     void aChangeOfLeaderLosesNoRunningWork() {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", spread(8), tasks(0, 1, 3e8));

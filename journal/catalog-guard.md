@@ -56,5 +56,6 @@ failed checksum or a hole in the log does that. Any other failure is retried.
 | Writes resume after a full disk is freed | 1.2 and 2.1 s |
 | `TortureTest`, 3 and 5 members, 7 seeds | 3,600 faults, 936 leads and 319,732 acknowledged writes; none lost |
 
-Without the guard, purely random faults failed only one of two finished runs of 60 rounds. A fault was added that takes
-away the last sound holder of a write. Without the guard, all three runs then failed within their first ten terms.
+Without the guard, purely random faults took until terms 41 and 81 to fail two runs, and a third had not failed after
+280 s. A fault was added that takes away the last sound holder of a write. Without the guard, three of three runs then
+failed within their first ten terms.

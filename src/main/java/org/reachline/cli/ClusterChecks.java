@@ -2,13 +2,8 @@ package org.reachline.cli;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.reachline.check.Result;
-import org.reachline.check.Status;
-import org.reachline.cluster.RefusedException;
-import org.reachline.cluster.UnavailableException;
 import org.reachline.language.Sources;
-import org.reachline.language.diagnostic.ModelException;
 import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
 
@@ -29,8 +24,8 @@ final class ClusterChecks implements Checks {
         CompletableFuture<String> job = submitter.submit(model, Sources::collect);
         Ticket ticket = watcher.await(job);
         CompletableFuture<Result> result = ticket.result()
-                .exceptionally(
-                        failure -> unanswered(model, job.exceptionally(_ -> "").join(), Failures.unwrap(failure)));
+                .exceptionally(failure ->
+                        Failures.asResult(model, job.exceptionally(_ -> "").join(), failure));
         return new Ticket(result, ticket.progress(), ticket.model());
     }
 
@@ -39,15 +34,5 @@ final class ClusterChecks implements Checks {
         submitter.close();
         watcher.close();
         client.close();
-    }
-
-    private static Result unanswered(Path model, String job, Throwable cause) {
-        Status status = switch (cause) {
-            case ModelException _ -> Status.INVALID;
-            case RefusedException _ -> Status.REFUSED;
-            case UnavailableException _ -> Status.FAILED;
-            default -> throw new CompletionException(cause);
-        };
-        return new Result.Unanswered(model.toString(), job, status, String.valueOf(cause.getMessage()));
     }
 }

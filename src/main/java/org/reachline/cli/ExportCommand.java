@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.export.GraphExport;
 import org.reachline.model.Model;
+import org.reachline.report.Json;
 import org.reachline.report.Printable;
 import org.reachline.report.TextReport;
 import org.reachline.report.Words;
@@ -51,6 +52,9 @@ final class ExportCommand implements Callable<Integer> {
             description = "Appears only when it is complete.")
     private Path output;
 
+    @Option(names = "--json", description = "Print the check's result as JSON.")
+    private boolean json;
+
     @Mixin
     private Venue venue;
 
@@ -79,6 +83,9 @@ final class ExportCommand implements Callable<Integer> {
             Result result;
             try (ProgressLine _ = ProgressLine.of(err, List.of(ticket))) {
                 result = ticket.result().join();
+            }
+            if (json) {
+                spec.commandLine().getOut().println(Json.write(result));
             }
             if (!(result instanceof Result.Complete complete)) {
                 err.println(TextReport.of(result, ticket.model()));

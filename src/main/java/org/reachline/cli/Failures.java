@@ -6,8 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -60,12 +63,24 @@ final class Failures {
         };
     }
 
+    /** Returns the result of a model that could not be read or checked on a cluster. Any other failure is thrown. */
+    static Result asResult(Path model, String job, Throwable thrown) {
+        Throwable failure = unwrap(thrown);
+        Status status = switch (failure) {
+            case ModelException _ -> Status.INVALID;
+            case RefusedException _ -> Status.REFUSED;
+            case UnavailableException _ -> Status.FAILED;
+            default -> throw new CompletionException(failure);
+        };
+        return new Result.Unanswered(model.toString(), job, status, String.valueOf(failure.getMessage()));
+    }
+
     static void say(PrintWriter err, String message) {
         err.println("reachline: " + Printable.lines(message));
     }
 
     /** Returns the exception that a future or a stream has wrapped. */
-    static Throwable unwrap(Throwable failure) {
+    private static Throwable unwrap(Throwable failure) {
         boolean wraps = failure instanceof CompletionException
                 || failure instanceof ExecutionException
                 || failure instanceof UncheckedIOException;

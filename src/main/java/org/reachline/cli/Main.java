@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ public final class Main {
     /** Runs one command line and returns its exit code. */
     static int run(PrintWriter out, PrintWriter err, String... arguments) {
         try {
-            return parser(arguments)
+            int exitCode = parser(arguments)
                     .setOut(out)
                     .setErr(err)
                     .setExpandAtFiles(false)
@@ -55,6 +56,9 @@ public final class Main {
                     .setParameterExceptionHandler((failure, given) -> Failures.reportUsage(failure, err))
                     .setExecutionExceptionHandler((failure, command, parsed) -> Failures.report(failure, err))
                     .execute(arguments);
+            return out.checkError()
+                    ? Failures.report(new IOException("cannot write to standard output"), err)
+                    : exitCode;
         } catch (RuntimeException | Error failure) {
             return Failures.report(failure, err);
         } finally {

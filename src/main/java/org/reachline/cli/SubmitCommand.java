@@ -5,14 +5,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.report.Json;
+import org.reachline.report.TextReport;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -23,6 +28,9 @@ final class SubmitCommand implements Callable<Integer> {
 
     @Parameters(arity = "1..*", paramLabel = "MODEL", description = "A .tnces or .pnml file, plain or gzipped.")
     private List<Path> models;
+
+    @Option(names = "--json", description = "Print one JSON object a model, also for those that get no job.")
+    private boolean json;
 
     @Mixin
     private Connection connection;
@@ -35,21 +43,32 @@ final class SubmitCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         try (ClusterClient client = connection.open();
                 Submitter submitter = new Submitter(client, options)) {
-            List<CompletableFuture<String>> jobs = models.stream()
-                    .map(model -> submitter.submit(model, SubmitCommand::validSources))
-                    .toList();
+            List<CompletableFuture<Result>> receipts =
+                    models.stream().map(model -> submit(submitter, model)).toList();
             int exitCode = ExitCode.CLEAN;
-            for (int index = 0; index < jobs.size(); index++) {
-                try {
-                    spec.commandLine().getOut().println(jobs.get(index).join());
-                } catch (CompletionException e) {
-                    exitCode = Math.max(
-                            exitCode, Failures.report(e, spec.commandLine().getErr()));
-                    Failures.say(spec.commandLine().getErr(), models.get(index) + " has no job");
-                }
+            for (CompletableFuture<Result> receipt : receipts) {
+                exitCode = Math.max(exitCode, print(receipt.join()));
             }
             return exitCode;
         }
+    }
+
+    private static CompletableFuture<Result> submit(Submitter submitter, Path model) {
+        return submitter
+                .submit(model, SubmitCommand::validSources)
+                .<Result>thenApply(job -> new Result.Pending(model.toString(), job, Status.QUEUED, Progress.NONE))
+                .exceptionally(failure -> Failures.asResult(model, "", failure));
+    }
+
+    private int print(Result receipt) {
+        if (json) {
+            spec.commandLine().getOut().println(Json.write(receipt));
+        } else if (receipt instanceof Result.Unanswered unanswered) {
+            spec.commandLine().getErr().println(TextReport.of(unanswered));
+        } else {
+            spec.commandLine().getOut().println(receipt.job());
+        }
+        return receipt.status() == Status.QUEUED ? ExitCode.CLEAN : ExitCode.of(receipt);
     }
 
     /** Nobody waits for the result, so a mistake is told now and not in the morning. */

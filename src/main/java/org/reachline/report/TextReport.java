@@ -41,17 +41,17 @@ public final class TextReport {
                                 pending.model(),
                                 pending.status().word(),
                                 Words.count(pending.progress().states(), "state")));
-            case Result.Unanswered unanswered -> report.addUnanswered(unanswered);
+            case Result.Unanswered unanswered ->
+                report.lines.addAll(of(unanswered).lines().toList());
         }
         return report.lines.stream().map(Printable::line).collect(Collectors.joining("\n"));
     }
 
-    private void addUnanswered(Result.Unanswered result) {
-        // A cause that starts with its file and line stands as it is, so that editors can jump to it.
-        String prefix = result.error().startsWith(result.model() + ":")
-                ? ""
-                : result.model() + ": " + result.status().word() + ": ";
-        (prefix + result.error()).lines().forEach(lines::add);
+    /** A cause that starts with its file and line stands as it is, so that editors can jump to it. */
+    public static String of(Result.Unanswered result) {
+        boolean located = result.error().startsWith(result.model() + ":");
+        String prefix = located ? "" : result.model() + ": " + result.status().word() + ": ";
+        return Printable.line(prefix) + Printable.lines(result.error());
     }
 
     private void addComplete(Result.Complete result) {

@@ -2,6 +2,8 @@ package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +19,15 @@ class MainTest {
         assertThat(Run.of("--help").expect(0).out()).contains("check", "submit", "cluster", "generate");
         assertThat(Run.of("help", "submit").expect(0).out()).contains("--no-reuse");
         assertThat(Run.of("cluster", "up", "--help").expect(0).out()).contains("--nodes");
+    }
+
+    @Test
+    void outputThatCannotBeWrittenIsNoSuccess() {
+        PrintWriter closed = new PrintWriter(new StringWriter());
+        closed.close();
+
+        assertThat(Main.run(closed, new PrintWriter(new StringWriter()), "--version"))
+                .isEqualTo(3);
     }
 
     @ParameterizedTest

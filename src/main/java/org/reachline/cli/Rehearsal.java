@@ -127,9 +127,9 @@ public final class Rehearsal {
                 nowhere, nowhere, Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
     }
 
-    private static void await(Path file) throws InterruptedException {
+    private void await(Path file) throws InterruptedException {
         for (Stopwatch watch = Stopwatch.createStarted(); !Files.exists(file); Thread.sleep(POLL)) {
-            checkState(watch.elapsed().compareTo(LONGEST_WAIT) < 0, "%s did not appear", file);
+            checkState(Files.exists(folder) && watch.elapsed().compareTo(LONGEST_WAIT) < 0, "%s did not appear", file);
         }
     }
 

@@ -22,12 +22,12 @@ final class Balancer {
     private static final int EQUAL_WEIGHT = 1000;
     private static final int SAMPLE_STATES = 1 << 14;
     private static final int NETWORK_WIDTH_FACTOR = 8;
-    private static final int CLASSES_PER_OWNER = Integer.getInteger("classes", 400);
+    private static final int CLASSES_PER_OWNER = 600;
     private static final long RESTORE_NANOS_PER_STATE = 80;
     private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
     private static final int WORTHWHILE_BITS = 3;
-    private static final double MAX_SKEW = 1.15;
+    private static final double MAX_SKEW = 1.2;
     private static final double MAX_SLOWNESS = 1.4;
 
     private final Group group;
@@ -46,7 +46,10 @@ final class Balancer {
         group = session.group();
         int wide = session.environment().limits().wideStates();
         wideStates = (long) wide * (group.nodes() > 1 ? NETWORK_WIDTH_FACTOR : 1) + (long) wide / 16 * group.workers();
-        soloStates = session.environment().memory().limitBytes() / 8 / shape.bytes();
+        // Only other nodes bring more memory.
+        soloStates = group.nodes() == 1
+                ? Long.MAX_VALUE
+                : session.environment().memory().limitBytes() / 8 / shape.bytes();
         int owners = spread || base.states() >= 4 * wideStates ? group.workers() : 1;
         layout = new Layout(epoch, Math.min(base.ownerBits(), shape.stateBits()), equalWeights(owners));
     }
@@ -97,8 +100,9 @@ final class Balancer {
         }
         if (layout.ownerBits() < shape.stateBits()
                 && skew(counts, loads) > MAX_SKEW
-                && counts.visited() > EARLY_STATES_PER_OWNER / 4 * layout.owners()) {
-            leastOwnerBits = (layout.ownerBits() + shape.stateBits() + 1) / 2;
+                && counts.visited() > 2 * EARLY_STATES_PER_OWNER * layout.owners()) {
+            // Earlier, skew mostly shows which workers started first.
+            leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
             return change(ownerBits(loads), layout.weights());
         }
         long meanNanos = counts.busyNanos() / layout.owners();

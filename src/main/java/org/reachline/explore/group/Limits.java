@@ -9,9 +9,5 @@ package org.reachline.explore.group;
  * @param wideStates the frontier from which a graph is worth a second thread
  */
 public record Limits(int segmentWords, int batchWords, int windowWords, int wideStates) {
-    public static final Limits DEFAULT = new Limits(
-            1 << Integer.getInteger("seg", 18),
-            1 << Integer.getInteger("batch", 11),
-            1 << Integer.getInteger("window", 20),
-            1 << 11);
+    public static final Limits DEFAULT = new Limits(1 << 17, 1 << 11, 1 << 19, 1 << 11);
 }

@@ -1,53 +1,54 @@
 package org.reachline.explore.worker;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.github.luben.zstd.Zstd;
-import java.nio.ByteBuffer;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.table.Packing;
 import org.reachline.explore.table.Shape;
 
-/** Turns the states of a batch into bytes and back. Used by one thread. */
-final class BatchCodec {
+/**
+ * Turns the states of a batch into bytes and back. Used by one thread.
+ *
+ * <p>To compress, each state is replaced by its difference from the one before, and the bytes are regrouped by their
+ * position in the state: the parts that neighbours share become runs of zeros.
+ */
+final class BatchCodec implements AutoCloseable {
     private static final byte PLAIN = 0;
-    private static final byte PLANES = 1;
-    private static final int MIN_COMPRESSED_STATES = 64;
+    private static final byte COMPRESSED = 1;
+    private static final int MIN_COMPRESSED_BYTES = 1024;
     private static final int LEVEL = 1;
-    private static final int MODE = Integer.getInteger("codec", 1);
 
     private final Shape shape;
+    private @Nullable ZstdCompressCtx compressor;
+    private @Nullable ZstdDecompressCtx decompressor;
+    private byte[] planes = {};
 
     BatchCodec(Shape shape) {
         this.shape = shape;
     }
 
-    /** Encodes states; {@code compress} is worth its time only for the network. */
     byte[] encode(long[] states, int count, boolean compress) {
-        if (!compress || MODE == 0 || count < MIN_COMPRESSED_STATES) {
-            byte[] bytes = new byte[1 + count * shape.bytes() + Packing.PADDING_BYTES];
+        int length = count * shape.bytes();
+        if (!compress || length < MIN_COMPRESSED_BYTES) {
+            byte[] bytes = new byte[1 + length + Packing.PADDING_BYTES];
+            bytes[0] = PLAIN;
             Packing.write(shape, states, count, bytes, 1);
             return bytes;
         }
-        int words = shape.words();
-        if (MODE == 2 && words == 1) {
-            Arrays.sort(states, 0, count);
-            for (int i = count - 1; i > 0; i--) {
-                states[i] -= states[i - 1];
-            }
+        if (compressor == null) {
+            compressor = new ZstdCompressCtx().setLevel(LEVEL);
         }
-        if (MODE == 3) {
-            for (int i = count * words - 1; i >= words; i--) {
-                states[i] ^= states[i - words];
-            }
-        }
-        byte[] planes = new byte[count * shape.bytes()];
+        reserve(length);
         for (int plane = 0; plane < shape.bytes(); plane++) {
-            for (int state = 0; state < count; state++) {
-                planes[plane * count + state] =
-                        (byte) (states[state * words + plane / Long.BYTES] >>> (plane * Byte.SIZE));
-            }
+            split(states, count, plane);
         }
-        byte[] packed = Zstd.compress(planes, LEVEL);
-        return ByteBuffer.allocate(1 + packed.length).put(PLANES).put(packed).array();
+        byte[] bytes = new byte[1 + (int) Zstd.compressBound(length)];
+        bytes[0] = COMPRESSED;
+        return Arrays.copyOf(bytes, 1 + compressor.compressByteArray(bytes, 1, bytes.length - 1, planes, 0, length));
     }
 
     void decode(byte[] bytes, int count, long[] states) {
@@ -55,24 +56,54 @@ final class BatchCodec {
             Packing.read(shape, bytes, 1, count, states);
             return;
         }
-        int words = shape.words();
-        byte[] planes = Zstd.decompress(Arrays.copyOfRange(bytes, 1, bytes.length), count * shape.bytes());
-        Arrays.fill(states, 0, count * words, 0);
+        if (decompressor == null) {
+            decompressor = new ZstdDecompressCtx();
+        }
+        int length = count * shape.bytes();
+        reserve(length);
+        checkState(
+                decompressor.decompressByteArray(planes, 0, length, bytes, 1, bytes.length - 1) == length,
+                "a batch is short");
+        Arrays.fill(states, 0, count * shape.words(), 0);
         for (int plane = 0; plane < shape.bytes(); plane++) {
-            for (int state = 0; state < count; state++) {
-                states[state * words + plane / Long.BYTES] |=
-                        (planes[plane * count + state] & 0xFFL) << (plane * Byte.SIZE);
-            }
+            join(states, count, plane);
         }
-        if (MODE == 2 && words == 1) {
-            for (int i = 1; i < count; i++) {
-                states[i] += states[i - 1];
-            }
+    }
+
+    private void reserve(int length) {
+        if (planes.length < length) {
+            planes = new byte[2 * length];
         }
-        if (MODE == 3) {
-            for (int i = words; i < count * words; i++) {
-                states[i] ^= states[i - words];
-            }
+    }
+
+    private void split(long[] states, int count, int plane) {
+        int words = shape.words();
+        int shift = plane % Long.BYTES * Byte.SIZE;
+        long previous = 0;
+        for (int state = 0; state < count; state++) {
+            long word = states[state * words + plane / Long.BYTES];
+            planes[plane * count + state] = (byte) ((word ^ previous) >>> shift);
+            previous = word;
+        }
+    }
+
+    private void join(long[] states, int count, int plane) {
+        int words = shape.words();
+        int shift = plane % Long.BYTES * Byte.SIZE;
+        long value = 0;
+        for (int state = 0; state < count; state++) {
+            value ^= planes[plane * count + state] & 0xFF;
+            states[state * words + plane / Long.BYTES] |= value << shift;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (compressor != null) {
+            compressor.close();
+        }
+        if (decompressor != null) {
+            decompressor.close();
         }
     }
 }

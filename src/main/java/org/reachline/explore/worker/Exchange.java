@@ -25,7 +25,7 @@ import org.reachline.explore.table.Shape;
  * <p>A worker may have a window of states in flight to each owner. Credit comes back in the owner's own batches, or in
  * an empty one once half a window is owed.
  */
-final class Exchange {
+final class Exchange implements AutoCloseable {
     // A message costs far more than a state, so part-filled bundles wait this long for each node that they go to.
     private static final long LINGER_NANOS_PER_LINK = Integer.getInteger("linger", 100_000);
     private static final int MIN_WINDOW_BATCHES = 8;
@@ -35,6 +35,7 @@ final class Exchange {
     private final int epoch;
     private final BatchCodec codec;
     private final BiConsumer<Integer, Message> network;
+    private final boolean wide;
     private final long windowStates;
     private final long lingerNanos;
     private final long[] sent;
@@ -51,6 +52,7 @@ final class Exchange {
         this.network = network;
         epoch = layout.epoch();
         codec = new BatchCodec(shape);
+        wide = shape.words() > 1;
         Limits limits = session.environment().limits();
         int windowWords = Math.max(MIN_WINDOW_BATCHES * limits.batchWords(), limits.windowWords() / layout.owners());
         windowStates = Math.max(2, windowWords / shape.words());
@@ -90,8 +92,17 @@ final class Exchange {
     void send(int owner, long[] states, int count, Slice parents) {
         sent[owner] += count;
         repaid[owner] = received[owner];
-        byte[] bytes = count == 0 ? new byte[0] : codec.encode(states, count, !session.isLocal(owner));
+        byte[] bytes = count == 0 ? new byte[0] : codec.encode(states, count, compresses(owner));
         route(new Batch(self, owner, received[owner], parents, count, bytes));
+    }
+
+    /** Within a machine, moving a one-word state costs less than compressing it. */
+    private boolean compresses(int owner) {
+        boolean sameMachine = session.group()
+                .nodeOf(owner)
+                .machine()
+                .equals(session.environment().self().machine());
+        return !sameMachine || (wide && !session.isLocal(owner));
     }
 
     private void route(Batch batch) {
@@ -145,5 +156,10 @@ final class Exchange {
             outgoing.clear();
             flushedNanos = nowNanos;
         }
+    }
+
+    @Override
+    public void close() {
+        codec.close();
     }
 }

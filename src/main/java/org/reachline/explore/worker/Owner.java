@@ -65,7 +65,8 @@ final class Owner implements AutoCloseable {
                 log.unrestored().remaining(),
                 bytesSent,
                 busyNanos,
-                busyNanos);
+                busyNanos,
+                visited.size());
     }
 
     Note.Load load(int sampleStates) {
@@ -160,5 +161,6 @@ final class Owner implements AutoCloseable {
     @Override
     public void close() {
         visited.close();
+        exchange.close();
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +13,10 @@ import java.util.stream.Stream;
 
 /** Turns records into bytes and back, for messages and stored values. A sealed type needs only {@code @JsonTypeInfo}. */
 public final class Cbor {
-    private static final CBORMapper MAPPER =
-            CBORMapper.builder().annotationIntrospector(new SealedTypes()).build();
+    private static final CBORMapper MAPPER = CBORMapper.builder(
+                    CBORFactory.builder().streamReadConstraints(ReadLimits.JACKSON).build())
+            .annotationIntrospector(new SealedTypes())
+            .build();
 
     private Cbor() {}
 

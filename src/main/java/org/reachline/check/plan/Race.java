@@ -2,6 +2,7 @@ package org.reachline.check.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -29,6 +30,9 @@ final class Race implements Budget {
 
     /** Once exploration is out of room, composition is the only hope, and gets this many times the time so far. */
     private static final int LAST_CHANCE_FACTOR = 4;
+
+    /** The failures of an exploration that need not be those of a composition. */
+    private static final Set<Reason> LACKS_OF_ROOM = Set.of(Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET);
 
     private final PlannedRun run;
     private final IntSupplier threads;
@@ -119,6 +123,6 @@ final class Race implements Budget {
     private static boolean ranOutOfRoom(CompletableFuture<Outcome> exploration) {
         return exploration.state() == Future.State.FAILED
                 && exploration.exceptionNow() instanceof NoVerdictException failure
-                && (failure.reason() == Reason.OUT_OF_MEMORY || failure.reason() == Reason.DISK_FULL);
+                && LACKS_OF_ROOM.contains(failure.reason());
     }
 }

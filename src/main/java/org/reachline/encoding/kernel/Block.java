@@ -33,8 +33,8 @@ public final class Block {
     public static void checkEdges(long edges) {
         if (edges > MAX_EDGES) {
             throw new NoVerdictException(
-                    NoVerdictException.Reason.STATE_LIMIT,
-                    "more than " + MAX_EDGES + " edges leave one state: use narrower windows or coarser time units");
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "more than " + MAX_EDGES + " edges leave one state: use narrower windows, coarser time units or fewer concurrent transitions");
         }
     }
 

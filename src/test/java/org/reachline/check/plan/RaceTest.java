@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.Source;
@@ -57,9 +59,10 @@ final class RaceTest {
                 .isEqualTo(Source.EXPLORED);
     }
 
-    @Test
-    void compositionMayStillAnswerWhatExplorationHasNoMemoryFor() {
-        exploration.outcome().completeExceptionally(new NoVerdictException(Reason.OUT_OF_MEMORY, "full"));
+    @ParameterizedTest
+    @EnumSource(names = {"OUT_OF_MEMORY", "DISK_FULL", "OVER_BUDGET"})
+    void compositionMayStillAnswerWhatExplorationHasNoRoomFor(Reason reason) {
+        exploration.outcome().completeExceptionally(new NoVerdictException(reason, "full"));
         assertThat(race.decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
     }
 

@@ -25,6 +25,7 @@ public final class PackedGraphs implements StateGraphs {
     private static final long CENSUS_WORK = 200_000;
     private static final long SHORT_ROAM_WORK = 500_000;
     private static final long LONG_ROAM_WORK = 20_000_000;
+    private static final long CONE_ROAM_WORK = 2_000_000;
 
     /** Listing one local state for a table takes about as long as this much probing. */
     private static final long WORK_PER_LOCAL_STATE = 300;
@@ -61,7 +62,7 @@ public final class PackedGraphs implements StateGraphs {
         if (tables.isEmpty() || !tables.get().complete()) {
             probe.roam(entries, SHORT_ROAM_WORK);
             if (growsUnchecked(probe, tables)) {
-                probe.roam(entries, LONG_ROAM_WORK);
+                roamFar(probe, entries);
             }
         }
         Encoding.Kind kind = tables.isPresent() ? Encoding.Kind.PARTS : Encoding.Kind.COMPACT_FIELDS;
@@ -74,7 +75,7 @@ public final class PackedGraphs implements StateGraphs {
         Probe probe = new Probe(nets);
         List<State> starts = List.of(scale.coarse(source));
         probe.exhaust(starts, MAX_CENSUS_WORK);
-        probe.roam(starts, LONG_ROAM_WORK);
+        roamFar(probe, starts);
         return new Encoding(encoding.kind(), encoding.widenings() + 1, Widths.widen(encoding, probe)).toBytes();
     }
 
@@ -88,6 +89,11 @@ public final class PackedGraphs implements StateGraphs {
                     case COMPACT_FIELDS -> fields.compact(widths);
                     case PARTS -> tables(widths).map(PartGraphs.Found::graph).orElseGet(() -> fields.compact(widths));
                 });
+    }
+
+    private static void roamFar(Probe probe, List<State> starts) {
+        probe.roamCones(CONE_ROAM_WORK);
+        probe.roam(starts, LONG_ROAM_WORK);
     }
 
     /** Whether a place has gained tokens, up to several, and nothing is known to stop it. */

@@ -13,8 +13,9 @@ import java.util.stream.Stream;
 
 /** Turns records into bytes and back, for messages and stored values. A sealed type needs only {@code @JsonTypeInfo}. */
 public final class Cbor {
-    private static final CBORMapper MAPPER = CBORMapper.builder(
-                    CBORFactory.builder().streamReadConstraints(ReadLimits.JACKSON).build())
+    private static final CBORMapper MAPPER = CBORMapper.builder(CBORFactory.builder()
+                    .streamReadConstraints(ReadLimits.JACKSON)
+                    .build())
             .annotationIntrospector(new SealedTypes())
             .build();
 

@@ -12,7 +12,7 @@ import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 
 /** What the structure of a net alone says about cycles that take no time. */
-final class InstantTransitions {
+public final class InstantTransitions {
     /** Stopping early leaves more transitions in doubt, which is safe. */
     private static final int MOST_ROUNDS = 64;
 
@@ -21,7 +21,8 @@ final class InstantTransitions {
     /** The transitions that might fire again and again while no time passes. Every such cycle lies within them. */
     private final BitSet repeatable = new BitSet();
 
-    InstantTransitions(Configuration configuration, Rules rules, List<Integer> neverFired) {
+    /** Leaves the transitions that never fire out of account. */
+    public InstantTransitions(Configuration configuration, Rules rules, List<Integer> neverFired) {
         this.transitions = configuration.transitions();
         this.rules = rules;
         // Taking from a place resets its clock, so an arc with a delay cannot be used twice in one moment.
@@ -36,7 +37,7 @@ final class InstantTransitions {
     }
 
     /** False if the net surely has no such cycle. */
-    boolean mayCycle() {
+    public boolean mayCycle() {
         return repeatable.stream().anyMatch(index -> transitions.get(index).spontaneous());
     }
 

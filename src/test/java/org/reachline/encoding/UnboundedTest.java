@@ -45,6 +45,36 @@ class UnboundedTest {
     }
 
     @Test
+    void aQueueIsFoundBesideTimersThatRarelyLineUp() {
+        Task task = Samples.task("""
+                module Lamp(x) { place on_ = 1, off transition dim : on_[x, inf] -> off transition lit : off[x, inf] -> on_ }
+                module Desk {
+                  place door = 1, queue, idle = 1, busy
+                  transition arrive : door[50, inf] -> door + queue
+                  transition call : queue + idle -> busy
+                  transition serve : busy[55, 60] -> idle
+                }
+                configuration C {
+                  instance desk : Desk
+                  instance a : Lamp(7) instance b : Lamp(11) instance c : Lamp(13)
+                  instance d : Lamp(17) instance e : Lamp(19) instance f : Lamp(23)
+                }""");
+
+        assertThatThrownBy(() -> new PackedGraphs(task, Store.NONE).chooseEncoding())
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("place desk.queue ");
+    }
+
+    @Test
+    void anUnrelatedLoopThatStopsTimeAlsoStopsTheGrowth() {
+        assertBounded(Samples.net("""
+                place clock = 1, heap, fuse = 1, stuck
+                transition make : clock[2, inf] -> clock + heap
+                transition blow : fuse[80001, inf] -> stuck
+                transition spin : stuck -> stuck"""), 40_002);
+    }
+
+    @Test
     void growthThroughASwitchIsFound() {
         assertRefused(counterBehindSwitch("once.done"), Reason.UNBOUNDED, "place counter.count ");
     }
@@ -82,7 +112,11 @@ class UnboundedTest {
                 Nets nets = new Nets(task);
                 List<State> entries =
                         task.entries().stream().map(nets::declared).toList();
-                assertThatCode(() -> new Probe(nets).roam(entries, 100_000))
+                Probe probe = new Probe(nets);
+                assertThatCode(() -> {
+                            probe.roam(entries, 100_000);
+                            probe.roamCones(20_000);
+                        })
                         .as("seed %d", seed)
                         .doesNotThrowAnyException();
             }

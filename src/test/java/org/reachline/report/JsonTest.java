@@ -11,6 +11,7 @@ class JsonTest {
     void aCountOfThousandsOfDigitsIsReadBack() {
         BigInteger count = BigInteger.TEN.pow(7_000);
 
-        assertThat(Json.read(Json.write(count).getBytes(UTF_8), BigInteger.class)).isEqualTo(count);
+        assertThat(Json.read(Json.write(count).getBytes(UTF_8), BigInteger.class))
+                .isEqualTo(count);
     }
 }

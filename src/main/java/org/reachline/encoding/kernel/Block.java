@@ -34,7 +34,8 @@ public final class Block {
         if (edges > MAX_EDGES) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
-                    "more than " + MAX_EDGES + " edges leave one state: use narrower windows, coarser time units or fewer concurrent transitions");
+                    "more than " + MAX_EDGES
+                            + " edges leave one state: use narrower windows, coarser time units or fewer concurrent transitions");
         }
     }
 

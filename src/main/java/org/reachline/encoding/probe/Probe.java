@@ -3,11 +3,15 @@ package org.reachline.encoding.probe;
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.reachline.encoding.step.Nets;
 import org.reachline.encoding.step.Successors;
 import org.reachline.model.State;
@@ -30,9 +34,15 @@ public final class Probe {
     /** How strongly successive walks favour some transitions: from not at all to nearly strict priorities. */
     private static final double[] BIASES = {0, 4, 40};
 
+    private static final int MAX_CONES = 4;
+
     private final Nets nets;
     private final Successors successors;
     private final int[][] maxima;
+
+    /** For each configuration, the last state that set a new maximum. */
+    private final Map<Integer, State> peaks = new HashMap<>();
+
     private final SplittableRandom random = new SplittableRandom(0);
 
     public Probe(Nets nets) {
@@ -88,6 +98,38 @@ public final class Probe {
         }
     }
 
+    /**
+     * Roams the {@link Cone} of each of the few places that have gained the most tokens, with this much work for each.
+     *
+     * @throws NoVerdictException if that proves the task unbounded, or a place overflows
+     */
+    public void roamCones(long work) {
+        Set<Cone> tried = new HashSet<>();
+        for (Gain gain : largestGains()) {
+            State peak = gain.peak();
+            Cone cone = Cone.of(nets.get(peak.configuration()), gain.place());
+            if (tried.add(cone) && cone.runsFreely()) {
+                new Probe(cone.alone()).roam(List.of(new State(0, peak.marking(), peak.clocks())), work);
+            }
+        }
+    }
+
+    private record Gain(State peak, int place, int tokens) {}
+
+    private List<Gain> largestGains() {
+        return peaks.values().stream()
+                .flatMap(peak -> {
+                    int[] most = maxima[peak.configuration()];
+                    int[] declared = nets.declared(peak.configuration()).marking();
+                    return IntStream.range(0, most.length)
+                            .mapToObj(place -> new Gain(peak, place, most[place] - declared[place]));
+                })
+                .filter(gain -> gain.tokens() > 1)
+                .sorted(Comparator.comparingInt(Gain::tokens).reversed())
+                .limit(MAX_CONES)
+                .toList();
+    }
+
     /** Returns the work spent, at least 1. */
     private long walk(Walk walk, long length, double bias, long work) {
         long taste = random.nextLong();
@@ -124,7 +166,10 @@ public final class Probe {
     private void note(State state) {
         int[] most = maxima[state.configuration()];
         for (int place = 0; place < most.length; place++) {
-            most[place] = Math.max(most[place], state.marking()[place]);
+            if (state.marking()[place] > most[place]) {
+                most[place] = state.marking()[place];
+                peaks.put(state.configuration(), state);
+            }
         }
     }
 

@@ -11,8 +11,12 @@ import org.reachline.task.Work;
  * A task's outcome and how it was got.
  *
  * @param components the component spaces that this run built or reused
+ * @param changed the paths of the basic instances whose nets the store had never seen
  */
-public record Answer(Outcome outcome, Source source, List<ComponentUse> components) {
+public record Answer(Outcome outcome, Source source, List<ComponentUse> components, List<String> changed) {
+    public Answer(Outcome outcome, Source source, List<ComponentUse> components) {
+        this(outcome, source, components, List.of());
+    }
     /** Returns the number of states, or the largest long if there are more. */
     public long states() {
         return outcome.shares().stream()

@@ -2,10 +2,7 @@ package org.reachline.check.job;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
@@ -34,27 +31,25 @@ record PartAnswer(Part part, Answer answer, Map<Integer, Share> shares, List<Wit
     Reuse reuse(int configuration) {
         Map<String, Instance> instances =
                 part.canonical().instancesByDecodedPath(part.configurations().indexOf(configuration));
-        Set<String> reused = new TreeSet<>();
-        SortedMap<String, Instance> rebuilt = new TreeMap<>();
-        for (ComponentUse use : answer.components()) {
-            Instance instance = instances.get(use.instance());
-            if (instance != null && use.built()) {
-                rebuilt.put(instance.path(), instance);
-            } else if (instance != null) {
-                reused.add(instance.path());
-            }
-        }
-        List<String> changed = rebuilt.values().stream()
-                .filter(instance -> !hasPartAmong(instance, rebuilt.keySet()))
-                .map(Instance::module)
+        return new Reuse(
+                answer.source(),
+                names(spaces(false), instances, Instance::path),
+                names(spaces(true), instances, Instance::path),
+                names(answer.changed().stream(), instances, Instance::module));
+    }
+
+    private Stream<String> spaces(boolean built) {
+        return answer.components().stream().filter(use -> use.built() == built).map(ComponentUse::instance);
+    }
+
+    private static List<String> names(
+            Stream<String> decodedPaths, Map<String, Instance> instances, Function<Instance, String> name) {
+        return decodedPaths
+                .filter(instances::containsKey)
+                .map(instances::get)
+                .map(name)
                 .distinct()
                 .sorted()
                 .toList();
-        return new Reuse(answer.source(), List.copyOf(reused), List.copyOf(rebuilt.keySet()), changed);
-    }
-
-    private static boolean hasPartAmong(Instance instance, Set<String> paths) {
-        return instance.children().stream()
-                .anyMatch(child -> paths.contains(child.path()) || hasPartAmong(child, paths));
     }
 }

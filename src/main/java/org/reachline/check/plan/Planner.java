@@ -1,7 +1,10 @@
 package org.reachline.check.plan;
 
 import com.google.common.base.Stopwatch;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
@@ -89,20 +92,25 @@ public final class Planner implements AutoCloseable {
         results.close();
     }
 
-    private Answer answer(byte[] task, CheckOptions options, IntSupplier threads, PlannedRun run) {
+    private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
         if (!options.reuse()) {
             return run.awaitExploration();
         }
+        Task task = CanonicalTask.decode(bytes);
+        Map<String, Long> newModules = ModuleHashes.of(task);
+        Set.copyOf(newModules.values()).stream()
+                .filter(results::hasSeenModule)
+                .forEach(seen -> newModules.values().removeIf(seen::equals));
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose(CanonicalTask.decode(task), _ -> run.throwIfCancelled());
+            case COMPOSE -> compose(task, _ -> run.throwIfCancelled());
             case EXPLORE -> run.awaitExploration();
-            case AUTO ->
-                options.spread() > 0 ? run.awaitExploration() : race(CanonicalTask.decode(task), options, threads, run);
+            case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, threads, run);
         };
         if (answer.outcome().complete()) {
-            results.putOutcome(task, answer.outcome());
+            results.putOutcome(bytes, answer.outcome());
+            Set.copyOf(newModules.values()).forEach(results::putModule);
         }
-        return answer;
+        return new Answer(answer.outcome(), answer.source(), answer.components(), List.copyOf(newModules.keySet()));
     }
 
     private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {

@@ -11,10 +11,12 @@ import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 
-/** The outcomes and forecasts in a store. Thread-safe; reads may block, and writes go on in the background. */
+/** The outcomes and forecasts in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go on in the background. */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] FORECAST = "forecast 1 ".getBytes(StandardCharsets.US_ASCII);
+
+    private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;
 
@@ -30,6 +32,14 @@ final class StoredResults implements AutoCloseable {
         return store.get(forecastKey(task)).map(bytes -> Cbor.read(bytes, Forecast.class));
     }
 
+    boolean hasSeenModule(long hash) {
+        return store.get(moduleKey(hash)).isPresent();
+    }
+
+    void putModule(long hash) {
+        store.put(moduleKey(hash), new byte[0]);
+    }
+
     void putOutcome(byte[] task, Outcome outcome) {
         checkArgument(outcome.complete(), "only a complete outcome may be stored");
         store.put(Bytes.concat(OUTCOME, task), Cbor.write(outcome));
@@ -42,6 +52,10 @@ final class StoredResults implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private static byte[] moduleKey(long hash) {
+        return Bytes.concat(MODULE, Longs.toByteArray(hash));
     }
 
     private static byte[] forecastKey(Task task) {

@@ -122,7 +122,7 @@ final class LocalCheckerTest {
         CheckOptions compose = options(true, Method.COMPOSE);
         checkAlone(Models.PUSHER, compose);
         try (LocalChecker checker = new LocalChecker(data, 2, MEMORY_BYTES)) {
-            String edited = Models.PUSHER.replace("Cylinder(5)", "Cylinder(6)");
+            String edited = Models.PUSHER.replace("Cylinder(5)", "Cylinder(7)");
             Result.Complete result = Expectations.assertRight(
                     start(checker, edited, compose).result().join(), Models.parse(edited));
             assertThat(result.configurations())
@@ -130,6 +130,20 @@ final class LocalCheckerTest {
                     .containsExactly(
                             new Reuse(Source.COMPOSED, List.of("ctl", "cyl"), List.of(), List.of()),
                             new Reuse(Source.COMPOSED, List.of("ctl"), List.of("cyl"), List.of("Cylinder")));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AUTO", "COMPOSE", "EXPLORE"})
+    void theEditedModuleAloneIsNamedEvenIfTheEditChangesTheUnitOfTime(Method method) {
+        checkAlone(Models.PUSHER, options(true, method));
+        try (LocalChecker checker = new LocalChecker(data, 2, MEMORY_BYTES)) {
+            String edited = Models.PUSHER.replace("Cylinder(5)", "Cylinder(6)");
+            Result.Complete result = Expectations.assertRight(
+                    start(checker, edited, options(true, method)).result().join(), Models.parse(edited));
+            assertThat(result.configurations())
+                    .extracting(configuration -> configuration.reuse().changed())
+                    .containsExactly(List.of(), List.of("Cylinder"));
         }
     }
 

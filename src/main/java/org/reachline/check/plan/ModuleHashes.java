@@ -1,0 +1,75 @@
+package org.reachline.check.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.reachline.canonical.Hashes;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Transition;
+import org.reachline.task.Task;
+
+/**
+ * Hashes each basic instance's own net, whatever its names, order and wiring. A hash only serves to tell users which
+ * module is new; it never decides an answer.
+ */
+final class ModuleHashes {
+    /** How many arcs away a place or transition takes note of its surroundings. */
+    private static final int ROUNDS = 3;
+
+    private ModuleHashes() {}
+
+    /** Returns the hashes by the instances' paths. */
+    static Map<String, Long> of(Task task) {
+        Map<String, Long> hashes = new LinkedHashMap<>();
+        for (Configuration configuration : task.model().configurations()) {
+            Deque<Instance> pending = new ArrayDeque<>(configuration.instances());
+            while (!pending.isEmpty()) {
+                Instance instance = pending.remove();
+                pending.addAll(instance.children());
+                if (instance.children().isEmpty()) {
+                    hashes.put(instance.path(), of(instance, configuration));
+                }
+            }
+        }
+        return hashes;
+    }
+
+    private static long of(Instance instance, Configuration configuration) {
+        Map<Integer, Long> places = new HashMap<>();
+        instance.places()
+                .forEach(place -> places.put(
+                        place, Hashes.of(configuration.places().get(place).tokens())));
+        long hash = 0;
+        for (int round = 0; round < ROUNDS; round++) {
+            Map<Integer, Long> before = Map.copyOf(places);
+            for (int index : instance.transitions()) {
+                Transition transition = configuration.transitions().get(index);
+                long own = of(transition, before);
+                transition.takes().forEach(take -> places.merge(take.place(), Hashes.of(own, 0), Long::sum));
+                transition.puts().forEach(put -> places.merge(put.place(), Hashes.of(own, 1), Long::sum));
+                hash += own;
+            }
+        }
+        return hash + places.values().stream().mapToLong(Hashes::of).sum();
+    }
+
+    private static long of(Transition transition, Map<Integer, Long> places) {
+        long arcs = 0;
+        for (Transition.Take take : transition.takes()) {
+            arcs += Hashes.of(requireNonNull(places.get(take.place())), take.weight(), take.earliest(), take.latest());
+        }
+        for (Transition.Put put : transition.puts()) {
+            arcs += Hashes.of(requireNonNull(places.get(put.place())), put.weight());
+        }
+        for (Transition.Test test : transition.tests()) {
+            Long own = places.get(test.place());
+            arcs += own == null ? 1 : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
+        }
+        return Hashes.of(arcs, transition.triggers().size(), transition.needsAllTriggers() ? 1 : 0);
+    }
+}

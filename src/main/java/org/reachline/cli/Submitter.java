@@ -14,7 +14,7 @@ import org.reachline.web.ClusterClient;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
 final class Submitter implements AutoCloseable {
-    private static final int AT_ONCE = 8;
+    private static final int AT_ONCE = 24;
 
     private final ClusterClient client;
     private final CheckOptions options;

@@ -5,17 +5,18 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.syntax.Declaration;
-import org.reachline.language.syntax.FileParser;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Location;
 
 /** Visits the declarations of a file and its imports, each file once and where it is first imported. Use once. */
 final class ImportWalk {
     private final Importer importer;
+    private final BiFunction<String, byte[], List<Declaration>> parser;
     private final Budget textBytes = new Budget(Limit.TEXT_BYTES);
 
     /** Finds the file that an import means, or throws {@link ModelException}. Equal names mean the same file. */
@@ -23,8 +24,9 @@ final class ImportWalk {
         SourceFile open(Name path);
     }
 
-    ImportWalk(Importer importer) {
+    ImportWalk(Importer importer, BiFunction<String, byte[], List<Declaration>> parser) {
         this.importer = importer;
+        this.parser = parser;
     }
 
     void walk(SourceFile main, Consumer<Declaration> visitor) {
@@ -50,6 +52,6 @@ final class ImportWalk {
     private List<Declaration> parse(SourceFile file) {
         byte[] text = file.firstBytes(Limit.TEXT_BYTES.maximum() + 1);
         textBytes.spend(text.length, new Location(file.name(), 0, 0));
-        return FileParser.parse(file.name(), text);
+        return parser.apply(file.name(), text);
     }
 }

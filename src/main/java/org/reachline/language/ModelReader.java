@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.pnml.PnmlReader;
+import org.reachline.language.syntax.FileParser;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.text.ModelBuilder;
 import org.reachline.language.text.OpenInput;
@@ -51,7 +52,7 @@ public final class ModelReader {
 
     private static ParsedModel readText(Sources sources, SourceFile main) {
         ModelBuilder builder = new ModelBuilder();
-        new ImportWalk(path -> imported(sources, path)).walk(main, builder::add);
+        new ImportWalk(path -> imported(sources, path), FileParser::parse).walk(main, builder::add);
         List<OpenInput> openInputs = new ArrayList<>();
         Model model = builder.build(main.name(), openInputs::add);
         return new ParsedModel(model, openInputs);

@@ -19,6 +19,8 @@ import org.reachline.model.Location;
 
 /** Reads a model's files from disk: the only part of reading that does. Use once. */
 final class SourceCollector {
+    private static final KnownImports IMPORTS = new KnownImports();
+
     private final Map<String, byte[]> files = new HashMap<>();
     private final Map<String, String> links = new HashMap<>();
     private final Map<String, Path> pathsByName = new HashMap<>();
@@ -33,7 +35,7 @@ final class SourceCollector {
             throw new ModelException(path.toString(), "cannot read the file: " + reason(e));
         }
         if (!main.isXml()) {
-            new ImportWalk(this::open).walk(main, _ -> {});
+            new ImportWalk(this::open, IMPORTS::of).walk(main, _ -> {});
         }
         return new Sources(main.name(), files, links);
     }

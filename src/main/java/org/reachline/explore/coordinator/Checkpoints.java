@@ -132,6 +132,7 @@ final class Checkpoints {
         coordinator.await(
                 log.commit(Cbor.write(pointer)),
                 _ -> {
+                    LOG.debug("committed {}", pointer.file());
                     writing = false;
                     usable.push(pointer);
                     committed.push(pointer);

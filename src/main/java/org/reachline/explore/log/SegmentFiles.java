@@ -23,6 +23,7 @@ import org.reachline.transport.Peer;
 /** Moves one worker's segments between memory, its disk and other nodes. Used by that worker's thread. */
 final class SegmentFiles {
     private static final int MAX_WRITES = 4;
+    private static final int MAX_SECURING = 4;
     private static final int MAX_SPARE_ARRAYS = 2;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -35,7 +36,7 @@ final class SegmentFiles {
     // Segments live just long enough to be copied by the garbage collector, so their arrays are used again.
     private final Deque<long[]> spareArrays = new ArrayDeque<>();
     private int writes;
-    private boolean securing;
+    private int securing;
     private long nextSecureNanos;
 
     SegmentFiles(Session session, Actor worker, Shape shape, Consumer<Note> notes) {
@@ -84,7 +85,7 @@ final class SegmentFiles {
                     segment.written = true;
                     evictIfIdle(segment);
                 },
-                error -> worker.post(Message.Failure.of(error)));
+                this::fail);
     }
 
     /** Starts reading a segment, unless it is in memory or on its way. */
@@ -111,27 +112,33 @@ final class SegmentFiles {
         toSecure.add(segment);
     }
 
-    /** Secures the queued segments one at a time, each as soon as it is written. */
+    /** Secures the queued segments a few at a time, each as soon as it is written. */
     void advance() {
-        KeptSegment segment = toSecure.peek();
-        if (segment == null
-                || securing
-                || !segment.inFiles()
-                || session.environment().nanoTime() - nextSecureNanos < 0) {
-            return;
+        while (securing < MAX_SECURING
+                && !toSecure.isEmpty()
+                && toSecure.element().inFiles()
+                && session.environment().nanoTime() - nextSecureNanos >= 0) {
+            securing++;
+            KeptSegment segment = toSecure.remove();
+            if (segment.written) {
+                copy(segment);
+            } else {
+                writeHereAndCopy(segment);
+            }
         }
-        securing = true;
-        if (segment.written) {
-            copy(segment);
-        } else {
-            worker.await(
-                    read(segment).thenCompose(bytes -> session.files().write(segment.fileName(), bytes)),
-                    _ -> {
-                        segment.written = true;
-                        copy(segment);
-                    },
-                    _ -> notes.accept(new Note.Lost(segment.number)));
-        }
+    }
+
+    private void writeHereAndCopy(KeptSegment segment) {
+        worker.await(
+                read(segment),
+                bytes -> worker.await(
+                        session.files().write(segment.fileName(), bytes),
+                        _ -> {
+                            segment.written = true;
+                            copy(segment);
+                        },
+                        this::fail),
+                _ -> notes.accept(new Note.Lost(segment.number)));
     }
 
     private void copy(KeptSegment segment) {
@@ -140,21 +147,25 @@ final class SegmentFiles {
         worker.await(
                 session.files().secure(segment.fileName(), List.copyOf(copyTargets)),
                 holders -> {
-                    toSecure.remove();
-                    securing = false;
+                    securing--;
                     segment.holders = holders.stream().map(Peer::name).toList();
                     notes.accept(new Note.Secured(
                             new StoredSegment(segment.number, segment.attempt, segment.count, segment.holders)));
                 },
                 error -> {
                     if (error instanceof NoVerdictException) {
-                        worker.post(Message.Failure.of(error));
+                        fail(error);
                     } else if (error instanceof UncheckedIOException) {
                         notes.accept(new Note.Lost(segment.number));
                     } else {
-                        securing = false;
+                        securing--;
+                        toSecure.add(segment);
                         nextSecureNanos = session.environment().nanoTime() + RETRY_NANOS;
                     }
                 });
+    }
+
+    private void fail(Throwable cause) {
+        worker.post(Message.Failure.of(cause));
     }
 }

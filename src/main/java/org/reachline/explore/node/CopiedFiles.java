@@ -21,8 +21,11 @@ final class CopiedFiles implements RunFiles {
     private final RunFolders folders;
     private final Transport transport;
     private final Executor disk;
+    private final Executor syncs;
 
-    CopiedFiles(String run, RunFolders folders, Transport transport, Executor disk) {
+    /** Syncs run apart, so that the reads and writes that workers wait for do not queue behind them. */
+    CopiedFiles(String run, RunFolders folders, Transport transport, Executor disk, Executor syncs) {
+        this.syncs = syncs;
         this.run = run;
         this.folders = folders;
         this.transport = transport;
@@ -53,7 +56,7 @@ final class CopiedFiles implements RunFiles {
 
     @Override
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
-        CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), disk);
+        CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
         if (candidates.isEmpty()) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }

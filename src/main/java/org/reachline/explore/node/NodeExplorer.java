@@ -28,20 +28,14 @@ import org.reachline.transport.Transport;
 /** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
 public final class NodeExplorer implements Explorer {
     private static final int DISK_THREADS = 8;
+    private static final int SYNC_THREADS = 16;
 
     private final Transport transport;
     private final RunFolders folders;
     private final MemoryPool memory;
     private final TaskSource tasks;
-    private final ExecutorService disk = new ThreadPoolExecutor(
-            DISK_THREADS,
-            DISK_THREADS,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("explore-disk-", 0).factory(),
-            // Only workers that are about to stop still ask for the disk once it is closed.
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final ExecutorService disk = pool("explore-disk-", DISK_THREADS);
+    private final ExecutorService syncs = pool("explore-sync-", SYNC_THREADS);
     private final Host host = new Host(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, TaskSource tasks) {
@@ -52,7 +46,21 @@ public final class NodeExplorer implements Explorer {
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
         transport.serve(
                 Topic.SEGMENTS,
-                payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), disk));
+                payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), syncs));
+    }
+
+    /** Makes a pool that drops what it is given after closing: only workers that are about to stop still ask then. */
+    private static ExecutorService pool(String name, int threads) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(name, 0).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     @Override
@@ -80,6 +88,7 @@ public final class NodeExplorer implements Explorer {
     public void close() {
         host.abortAll();
         disk.close();
+        syncs.close();
     }
 
     private final class Node implements Environment {
@@ -107,7 +116,7 @@ public final class NodeExplorer implements Explorer {
 
         @Override
         public RunFiles files(String run) {
-            return new CopiedFiles(run, folders, transport, disk);
+            return new CopiedFiles(run, folders, transport, disk, syncs);
         }
 
         @Override

@@ -13,7 +13,7 @@ import org.reachline.testing.RandomModels;
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
-    private static final int GRID_NODES = 60;
+    private static final int GRID_NODES = 72;
 
     @Test
     void everyAnswerIsRightWhateverFails() {

@@ -1,6 +1,6 @@
 package org.reachline.catalog;
 
-import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
      */
     public static void form(Path folder, List<Peer> members) throws IOException {
         CatalogFolder files = new CatalogFolder(folder);
-        checkState(files.current().isEmpty(), "%s already holds a catalog", folder);
+        checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
         files.seed(new Group(FIRST_GENERATION, members), new Table());
     }
 

@@ -31,6 +31,17 @@ class ClusterCommandTest {
     }
 
     @Test
+    void aFolderIsFormedOnlyOnce() {
+        Path file = folder.resolve("cluster.json");
+        Run.of("cluster", "init", "-o", file, "127.0.0.1").expect(0);
+        Object[] form = {"cluster", "form", "--cluster", file, "--data", folder.resolve("node")};
+
+        Run.of(form).expect(0);
+
+        assertThat(Run.of(form).expect(2).err()).contains("already holds a catalog");
+    }
+
+    @Test
     void aMemberCannotStartAtAnotherAddress() {
         Path file = folder.resolve("cluster.json");
         Run.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500").expect(0);

@@ -1,0 +1,52 @@
+# Starting the JVM
+
+All figures are from a 32-core machine that was busy with other work, at the load given. Variants were run in turn.
+Compare within a table only.
+
+## The start-up cache
+
+A check of an 8-state model took over a second, against a target of 0.5 s locally and 1 s on a cluster. A log of class
+loading showed about 3,300 classes, and no single slow step.
+
+The JVM alone, `examples/pusher.tnces`, seconds as median (least) of 7 runs, load 27:
+
+| Option | Local, `--no-reuse` | Resident MB | Client of a cluster |
+|---|---|---|---|
+| No cache | 1.31 (1.02) | 138 | 1.81 (1.28) |
+| One AOT cache for all commands and the node (6754be4) | 1.07 (0.76) | 163 | 1.52 (1.07) |
+| The same without class linking | 1.15 (0.79) | 168 | 1.39 (1.10) |
+| One dynamic CDS archive | 0.78 (0.61) | 149 | 1.13 (0.91) |
+| An AOT cache for each role | 0.70 (0.48) | 80 | 1.01 (0.81) |
+
+The first guess, one AOT cache, was wrong: the JVM loads every linked class in a cache before `main`. With 10,000 of
+them `java -version` took 0.40 s instead of 0.04 s. So there are three caches: local, client and node. The price is the
+first start, 30 s with the build on two cores.
+
+What did not help, or not enough:
+
+- Mapping the cache at its preferred address, and switching off picocli's converters: no change beyond the noise.
+- picocli is compiled for Java 5, so the JVM does not cache it, and it takes about 40% of what is left. Rewriting its
+  class files to a newer version gave 0.59 s against 0.66 s (least of 11, load 82). That is too little for shipping a
+  changed library.
+- Method profiles in the cache gave no gain, so none are recorded.
+
+Through the launcher at load 69, median of 11: 0.95 s locally against 1.80 s without the caches, and 1.23 s on a cluster
+against 1.90 s. Checking that the build is current takes 0.03 s. No run on an idle machine is in this file.
+
+## The collector
+
+The launcher began with the serial collector and a young generation of 64 MB, for a small footprint. A collector log of
+a local night showed half of the time in pauses. 300 revisions, largest 1e8 states, empty store, 8 threads, one run
+each, load 50 to 60:
+
+| Collector | Night, s | Pauses, s | `kanban8 --no-reuse`, resident MB |
+|---|---|---|---|
+| Serial, young 64 MB (until 81c9bff) | 17.4 | 8.6 | 1,171 |
+| Serial, young 256 MB | 13.2 | 4.6 | not run |
+| Parallel, young 64 MB | 18.9 | 6.3 | not run |
+| Parallel, young sized by the JVM | 8.9 | 0.5 | 1,735 |
+| G1 | 10.5 | 0.6 | 1,606 |
+
+No one setting wins both. `check --no-reuse` and clients keep the serial collector. Everything else has the parallel one,
+with the young generation limited to an eighth of the heap so that it fits a node of 4 GiB. The same night on four
+nodes of two threads took 8.0 s with it and 10.6 s with the serial one.

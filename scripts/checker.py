@@ -33,6 +33,21 @@ def differences(result, expected, options):
                 yield f"{name}: {key} is {got.get(key)}, expected {wanted[key]}"
 
 
+def replay_faults(model, example):
+    """Yields a line if a counterexample does not hold in a model of the independent explorer."""
+    try:
+        end = model.replay(example["trace"])
+    except ValueError as error:
+        yield f"{example['configuration']}: {error}"
+        return
+    if example["kind"] == "deadlock":
+        reached = next(model.edges(end), None) is None
+    else:
+        reached = example["invariant"] in model.violated(end)
+    if not reached or end[0] != example["configuration"]:
+        yield f"{example['configuration']}: the {example['kind']} trace does not end as claimed"
+
+
 def report(faults_by_model):
     """Prints (model, faults) pairs as they come, and returns the exit code."""
     total = failed = 0

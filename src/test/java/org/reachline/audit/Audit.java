@@ -1,0 +1,110 @@
+package org.reachline.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command behind {@code scripts/audit}. Exits with 0 if every promise was kept, and 1 if not. */
+@CommandLine.Command(name = "audit", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class Audit implements Callable<Integer> {
+    private static final Workload.Size SIZE = new Workload.Size(60, 200_000, 6_000_000);
+
+    enum Step {
+        RUN,
+        PREPARE,
+        RECORD,
+        JUDGE
+    }
+
+    @Parameters(index = "0", paramLabel = "STEP", description = "run, or one of its steps: prepare, record, judge.")
+    private Step step;
+
+    @Parameters(index = "1", paramLabel = "DIR", description = "For the record and the logs.")
+    private Path folder;
+
+    @Option(names = "--launcher", required = true, description = "The reachline to audit.")
+    private Path launcher;
+
+    @Option(
+            names = "--workload",
+            description = "The models and their answers, generated if missing. Default: DIR/workload.")
+    private Path workloadFolder;
+
+    @Option(names = "--seed", description = "Of the models, the clients and the faults.")
+    private long seed = 1;
+
+    @Option(names = "--faults", description = "For run.")
+    private int faults = 200;
+
+    @Option(names = "--nodes", description = "For run: at least 4. From 8 on, five are members.")
+    private int nodes = 8;
+
+    @Option(names = "--isolated", hidden = true)
+    private boolean isolated;
+
+    @Option(names = "--cluster", description = "For record: the connection file of a cluster without jobs.")
+    private Path connectionFile;
+
+    @Option(names = "--reference", description = "A folder with tnces.py, to replay counterexamples there too.")
+    private Path reference;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Audit())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+        Command reachline = Command.of(launcher);
+        Path models = (workloadFolder == null ? folder.resolve("workload") : workloadFolder).toAbsolutePath();
+        Workload workload =
+                Files.exists(models) ? Workload.open(models) : Workload.generate(reachline, models, SIZE, seed);
+        var trial = new Trial(reachline, workload, folder.toAbsolutePath(), seed);
+        return switch (step) {
+            case PREPARE -> 0;
+            case RECORD -> {
+                trial.recordClients(requireNonNull(connectionFile, "--cluster"), this::awaitStopFile);
+                yield 0;
+            }
+            case JUDGE -> judge(trial, List.of());
+            case RUN ->
+                judge(
+                        trial,
+                        trial.recordUnderFaults(
+                                isolated ? new Machines.Isolated() : new Machines.Shared(), nodes, faults));
+        };
+    }
+
+    private void awaitStopFile() throws InterruptedException {
+        while (!Files.exists(folder.resolve("stop"))) {
+            Thread.sleep(Duration.ofMillis(200));
+        }
+    }
+
+    private int judge(Trial trial, List<Breach> stalls) throws IOException, InterruptedException, ExecutionException {
+        List<Command> inReference = reference == null
+                ? List.of()
+                : List.of(Command.of(Path.of(System.getProperty("audit.scripts"), "replay-in-reference"), reference));
+        Verdict verdict = trial.judge(trial.readRecord(), inReference);
+        List<Breach> breaches =
+                Stream.concat(stalls.stream(), verdict.breaches().stream()).toList();
+        breaches.forEach(breach -> System.out.println(breach.promise() + " " + breach.evidence()));
+        System.out.println(verdict.summary());
+        System.out.println(breaches.isEmpty() ? "Every promise was kept" : "FAILED");
+        return breaches.isEmpty() ? 0 : 1;
+    }
+}

@@ -1,0 +1,160 @@
+package org.reachline.audit;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * The users of a cluster under audit. They submit, repeat, cancel and read until {@link #finish}. They judge nothing,
+ * and need no access to the nodes' machines.
+ */
+final class Clients implements AutoCloseable {
+    private static final int ENGINEERS = 3;
+    private static final int LARGE_EXPLORATIONS = 2;
+    private static final Duration TIME_TO_END = Duration.ofMinutes(4);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration THINKING = Duration.ofMillis(600);
+
+    private interface Request {
+        Exchange send(String member) throws IOException, InterruptedException;
+    }
+
+    private interface Turn {
+        void take(Submissions submissions, SplittableRandom random) throws IOException, InterruptedException;
+    }
+
+    private final Recorder recorder;
+    private final Workload workload;
+    private final SplittableRandom seeds;
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<Future<?>> running = new ArrayList<>();
+    private final List<Exchange> accepted = new CopyOnWriteArrayList<>();
+    private volatile boolean finishing;
+    private volatile long deadlineNanos;
+
+    Clients(Recorder recorder, Workload workload, long seed) {
+        this.recorder = recorder;
+        this.workload = workload;
+        this.seeds = new SplittableRandom(seed);
+    }
+
+    void start() {
+        for (int engineer = 0; engineer < ENGINEERS; engineer++) {
+            repeat("engineer" + engineer, THINKING, (submissions, random) -> follow(submissions.revision(), random));
+        }
+        for (int engineer = 0; engineer < LARGE_EXPLORATIONS; engineer++) {
+            repeat("large" + engineer, THINKING, (submissions, random) -> follow(submissions.large(), random));
+        }
+        repeat("careless", Duration.ofSeconds(15), (submissions, random) -> follow(submissions.unbounded(), random));
+        repeat("hasty", THINKING, (submissions, random) -> cancelSoon(submissions.revision(), random));
+        repeat("script", Duration.ofSeconds(5), (submissions, _) -> submitByCommand(submissions.revision()));
+        repeat("reader", RETRY_PAUSE, (_, random) -> readAgain(random));
+    }
+
+    /** Call once the faults have stopped. Waits for every job, reads it once more, and lists the jobs at each member. */
+    void finish() throws IOException, InterruptedException, ExecutionException {
+        deadlineNanos = System.nanoTime() + TIME_TO_END.toNanos();
+        finishing = true;
+        for (Future<?> client : running) {
+            client.get();
+        }
+        for (Exchange job : accepted) {
+            awaitEnd(job, seeds);
+        }
+        for (String member : recorder.members()) {
+            insist(_ -> recorder.list(member), seeds);
+        }
+    }
+
+    private void repeat(String owner, Duration pause, Turn turn) {
+        SplittableRandom random = seeds.split();
+        var submissions = new Submissions(workload, owner, random);
+        running.add(threads.submit(() -> {
+            while (!finishing) {
+                turn.take(submissions, random);
+                Thread.sleep(random.nextLong(pause.toMillis()));
+            }
+            return null;
+        }));
+    }
+
+    private void follow(Submission submission, SplittableRandom random) throws IOException, InterruptedException {
+        Exchange job = submit(submission, random);
+        if (job.succeeded()) {
+            awaitEnd(job, random);
+            if (random.nextInt(4) == 0) {
+                insist(member -> recorder.submit(member, submission), random);
+            }
+        }
+    }
+
+    private void cancelSoon(Submission submission, SplittableRandom random) throws IOException, InterruptedException {
+        Exchange job = submit(submission, random);
+        if (job.succeeded()) {
+            insist(member -> recorder.submit(member, submission), random);
+            Thread.sleep(random.nextLong(THINKING.toMillis()));
+            insist(member -> recorder.cancel(member, job), random);
+        }
+    }
+
+    private Exchange submit(Submission submission, SplittableRandom random) throws IOException, InterruptedException {
+        return remember(insist(member -> recorder.submit(member, submission), random));
+    }
+
+    private void submitByCommand(Submission submission) throws IOException, InterruptedException {
+        remember(recorder.submitByCommand(submission.label(), submission.model()));
+    }
+
+    private Exchange remember(Exchange submitted) {
+        if (submitted.succeeded()) {
+            accepted.add(submitted);
+        }
+        return submitted;
+    }
+
+    /** Prefers the newest jobs, which a member with an old copy would miss first. */
+    private void readAgain(SplittableRandom random) throws IOException, InterruptedException {
+        int count = accepted.size();
+        if (count > 0) {
+            int age = random.nextInt(random.nextBoolean() ? count : Math.min(count, ENGINEERS));
+            recorder.read(anyMember(random), accepted.get(count - 1 - age), 0);
+        }
+    }
+
+    private void awaitEnd(Exchange job, SplittableRandom random) throws IOException, InterruptedException {
+        Exchange reply;
+        do {
+            reply = insist(member -> recorder.read(member, job, 3), random);
+        } while (reply.succeeded() && !reply.showsEnd() && hasTime());
+    }
+
+    private Exchange insist(Request request, SplittableRandom random) throws IOException, InterruptedException {
+        Exchange reply = request.send(anyMember(random));
+        while (reply.unserved() && hasTime()) {
+            Thread.sleep(RETRY_PAUSE);
+            reply = request.send(anyMember(random));
+        }
+        return reply;
+    }
+
+    private String anyMember(SplittableRandom random) {
+        return recorder.members().get(random.nextInt(recorder.members().size()));
+    }
+
+    private boolean hasTime() {
+        return !finishing || System.nanoTime() - deadlineNanos < 0;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+}

@@ -1,0 +1,95 @@
+package org.reachline.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Node processes that are set up as the manual tells an operator to. For one thread. */
+final class Cluster implements AutoCloseable {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(250);
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final Api api;
+
+    Cluster(Command reachline, Machines machines, int size, Path connectionFile)
+            throws IOException, InterruptedException {
+        int members = size < 8 ? 3 : 5;
+        Command init = reachline.with("cluster", "init", "-o", connectionFile);
+        for (int index = 0; index < size; index++) {
+            String name = "node-" + (index + 1);
+            Path home = connectionFile.resolveSibling(name);
+            Path root = Files.createDirectories(home.resolve("disk"));
+            var disk = new Disk(root, home.resolve("backup"));
+            Machines.Place place = machines.add(name, root);
+            Command command = reachline
+                    .under(place.wrapper())
+                    .with("node", "--cluster", connectionFile, "--data", disk.data(), "--name", name, "--machine", name)
+                    .with("--host", place.host(), "--port", place.port(), "--threads", 1, "--memory", "600m");
+            nodes.add(new Node(name, index < members, disk, command, home.resolve("log")));
+            if (index < members) {
+                init = init.with(name + "=" + place.host() + ":" + place.port());
+            }
+        }
+        init.run();
+        for (Node member : members()) {
+            reachline.run(
+                    "cluster",
+                    "form",
+                    "--cluster",
+                    connectionFile,
+                    "--data",
+                    member.disk().data());
+        }
+        api = new Api(connectionFile);
+    }
+
+    List<Node> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    List<Node> members() {
+        return nodes.stream().filter(Node::isMember).toList();
+    }
+
+    /** Waits until all nodes have joined and all members count, and returns the leader. Gives up if a node crashes. */
+    Optional<Node> awaitHealth(Duration limit) throws IOException, InterruptedException {
+        long start = System.nanoTime();
+        for (int turn = 0;
+                System.nanoTime() - start < limit.toNanos() && nodes.stream().allMatch(Node::isAlive);
+                turn++) {
+            if (lagging().isEmpty()) {
+                JsonNode status = api.get(api.members().get(turn % api.members().size()), "status")
+                        .body();
+                if (status.path("nodes").size() == nodes.size()) {
+                    return nodes.stream()
+                            .filter(node ->
+                                    node.name().equals(status.path("leader").asText()))
+                            .findFirst();
+                }
+            }
+            Thread.sleep(POLL_PAUSE);
+        }
+        return Optional.empty();
+    }
+
+    List<Node> lagging() throws IOException {
+        var lagging = new ArrayList<Node>();
+        for (Node node : nodes) {
+            if (!node.isAlive() || !node.hasCaughtUp()) {
+                lagging.add(node);
+            }
+        }
+        return lagging;
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(Node::kill);
+        api.close();
+    }
+}

@@ -1,0 +1,55 @@
+package org.reachline.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Set;
+
+/**
+ * One request and its reply: a line of the record. The times come from one monotonic clock.
+ *
+ * @param submission null for the job list
+ * @param job the id that was asked about, or that a submission was given; else empty
+ * @param status the HTTP status, or {@link #NO_REPLY}
+ */
+record Exchange(
+        Kind kind,
+        Submission submission,
+        String job,
+        String server,
+        long sentNanos,
+        long repliedNanos,
+        int status,
+        JsonNode reply) {
+    static final int NO_REPLY = 0;
+
+    enum Kind {
+        SUBMIT,
+        READ,
+        CANCEL,
+        LIST
+    }
+
+    boolean succeeded() {
+        return status / 100 == 2;
+    }
+
+    /** Whether the request is worth repeating: it met a fault or an overload. */
+    boolean unserved() {
+        return status == NO_REPLY || status == 503 || status == 429;
+    }
+
+    boolean showsJob() {
+        return succeeded() && (kind == Kind.READ || kind == Kind.CANCEL);
+    }
+
+    boolean showsEnd() {
+        return showsJob() && !Set.of("queued", "running").contains(jobStatus());
+    }
+
+    String jobStatus() {
+        return reply.path("status").asText();
+    }
+
+    String describe() {
+        return "%s of job %s %s at %s".formatted(kind, job, submission, server);
+    }
+}

@@ -1,0 +1,86 @@
+package org.reachline.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.reachline.audit.Breach.Promise;
+import org.reachline.audit.Exchange.Kind;
+
+/** Judges replies against each other: what was shown once binds every request that is sent afterwards. */
+final class HistoryRules {
+    private final List<Breach> breaches = new ArrayList<>();
+
+    private HistoryRules() {}
+
+    static List<Breach> check(List<Exchange> record) {
+        var rules = new HistoryRules();
+        List<Exchange> lists = record.stream()
+                .filter(exchange -> exchange.kind() == Kind.LIST && exchange.succeeded())
+                .toList();
+        if (lists.isEmpty()) {
+            rules.breaches.add(new Breach(Promise.CLUSTER_RECOVERS, "No member listed its jobs at the end"));
+        }
+        lists.forEach(rules::checkNoLabelTwice);
+        record.stream()
+                .filter(exchange -> !exchange.job().isEmpty())
+                .sorted(Comparator.comparingLong(Exchange::repliedNanos))
+                .collect(Collectors.groupingBy(exchange -> exchange.submission().label()))
+                .values()
+                .forEach(history -> rules.checkJob(history, lists));
+        return rules.breaches;
+    }
+
+    /** A job's history starts with its acknowledgement, since clients learn its id from that. */
+    private void checkJob(List<Exchange> history, List<Exchange> lists) {
+        Exchange accepted = history.getFirst();
+        for (Exchange exchange : history) {
+            if (!exchange.job().equals(accepted.job())) {
+                breaches.add(
+                        Breach.of(Promise.ONE_JOB_FOR_A_KEY, exchange, "It was job " + accepted.job() + " before"));
+            } else if (exchange.status() == 404) {
+                breaches.add(Breach.of(Promise.NOTHING_LOST, exchange, "An acknowledged job is unknown"));
+            }
+        }
+        for (Exchange list : lists) {
+            if (list.reply()
+                    .path("jobs")
+                    .valueStream()
+                    .noneMatch(job -> job.path("job").asText().equals(accepted.job()))) {
+                breaches.add(Breach.of(Promise.NOTHING_LOST, accepted, "Missing from the list of " + list.server()));
+            }
+        }
+        history.stream()
+                .filter(Exchange::showsEnd)
+                .findFirst()
+                .ifPresentOrElse(
+                        end -> checkResultStays(history, end),
+                        () -> breaches.add(Breach.of(Promise.EVERY_JOB_ENDS, accepted, "It never ended")));
+    }
+
+    private void checkResultStays(List<Exchange> history, Exchange end) {
+        for (Exchange exchange : history) {
+            if (exchange.showsEnd() && !exchange.reply().equals(end.reply())) {
+                breaches.add(Breach.of(
+                        Promise.RESULT_NEVER_CHANGES, exchange, "It differs from what " + end.server() + " showed"));
+            } else if (exchange.showsJob() && !exchange.showsEnd() && exchange.sentNanos() > end.repliedNanos()) {
+                breaches.add(Breach.of(
+                        Promise.NOTHING_LOST,
+                        exchange,
+                        "It is " + exchange.jobStatus() + " after its result was shown"));
+            }
+        }
+    }
+
+    private void checkNoLabelTwice(Exchange list) {
+        var labels = new HashSet<String>();
+        for (JsonNode job : list.reply().path("jobs")) {
+            if (!labels.add(job.path("model").asText())) {
+                breaches.add(new Breach(
+                        Promise.ONE_JOB_FOR_A_KEY, list.server() + " lists " + job.path("model") + " twice"));
+            }
+        }
+    }
+}

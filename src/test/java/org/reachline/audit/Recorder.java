@@ -1,0 +1,95 @@
+package org.reachline.audit;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import org.reachline.audit.Exchange.Kind;
+
+/** Sends single requests, and appends each with its reply to the record. Thread-safe. */
+final class Recorder {
+    private static final int MOST_LISTED_JOBS = 5000;
+
+    private final Api api;
+    private final Command submitCommand;
+    private final Workload workload;
+    private final Path record;
+
+    Recorder(Api api, Command submitCommand, Workload workload, Path record) throws IOException {
+        this.api = api;
+        this.submitCommand = submitCommand;
+        this.workload = workload;
+        this.record = Files.createFile(record);
+    }
+
+    List<String> members() {
+        return api.members();
+    }
+
+    Exchange submit(String member, Submission submission) throws IOException, InterruptedException {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("key", submission.label())
+                .put("model", submission.label())
+                .put("owner", submission.owner());
+        body.putPOJO("options", submission.options()).set("sources", workload.sources(submission.model()));
+        long sent = System.nanoTime();
+        Api.Reply reply = api.post(member, "jobs", body.toString());
+        return append(Kind.SUBMIT, submission, reply.body().path("job").asText(), member, sent, reply);
+    }
+
+    /** Submits through the product's own client, which picks members and repeats the request by itself. */
+    Exchange submitByCommand(String label, String model) throws IOException, InterruptedException {
+        // That client calls a model by its path, so a link gives each submission a name of its own.
+        Path main = workload.folder().resolve(model);
+        Path links = Files.createDirectories(record.resolveSibling("links"));
+        Path path =
+                Files.createSymbolicLink(links.resolve(label), main.getParent()).resolve(main.getFileName());
+        long sent = System.nanoTime();
+        Command.Output output = submitCommand.attempt(path);
+        int status = switch (output.exitCode()) {
+            case 0 -> 201;
+            case 3 -> Exchange.NO_REPLY;
+            default -> 400;
+        };
+        var submission = new Submission(path.toString(), "", model, Map.of());
+        return append(
+                Kind.SUBMIT,
+                submission,
+                output.out().strip(),
+                "submit",
+                sent,
+                new Api.Reply(status, Json.reply(output.error())));
+    }
+
+    Exchange read(String member, Exchange accepted, int waitSeconds) throws IOException, InterruptedException {
+        long sent = System.nanoTime();
+        Api.Reply reply = api.get(member, "jobs/" + accepted.job() + "?wait=" + waitSeconds);
+        return append(Kind.READ, accepted.submission(), accepted.job(), member, sent, reply);
+    }
+
+    Exchange cancel(String member, Exchange accepted) throws IOException, InterruptedException {
+        long sent = System.nanoTime();
+        Api.Reply reply = api.post(member, "jobs/" + accepted.job() + "/cancel", "");
+        return append(Kind.CANCEL, accepted.submission(), accepted.job(), member, sent, reply);
+    }
+
+    Exchange list(String member) throws IOException, InterruptedException {
+        long sent = System.nanoTime();
+        return append(Kind.LIST, null, "", member, sent, api.get(member, "jobs?limit=" + MOST_LISTED_JOBS));
+    }
+
+    private Exchange append(Kind kind, Submission submission, String job, String server, long sent, Api.Reply reply)
+            throws IOException {
+        var exchange =
+                new Exchange(kind, submission, job, server, sent, System.nanoTime(), reply.status(), reply.body());
+        String line = Json.line(exchange);
+        synchronized (this) {
+            Files.writeString(record, line, StandardOpenOption.APPEND);
+        }
+        return exchange;
+    }
+}

@@ -1,0 +1,57 @@
+package org.reachline.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+
+/** One audit, whose record, logs and traces lie in one folder. */
+record Trial(Command reachline, Workload workload, Path folder, long seed) {
+    /** What happens to the cluster while the clients work. */
+    interface Weather {
+        void pass() throws IOException, InterruptedException;
+    }
+
+    /** Records clients on a cluster of this machine's processes, and returns what the nemesis holds against it. */
+    List<Breach> recordUnderFaults(Machines machines, int nodes, int faults)
+            throws IOException, InterruptedException, ExecutionException {
+        Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
+        var breaches = new ArrayList<Breach>();
+        try (var cluster = new Cluster(reachline, machines, nodes, connectionFile)) {
+            var nemesis = new Nemesis(cluster, machines, folder.resolve("faults.log"), seed);
+            nemesis.startCluster();
+            recordClients(connectionFile, () -> breaches.addAll(nemesis.inject(faults)));
+        }
+        return breaches;
+    }
+
+    void recordClients(Path connectionFile, Weather weather)
+            throws IOException, InterruptedException, ExecutionException {
+        Files.createDirectories(folder);
+        Command submit = reachline.with("submit", "--cluster", connectionFile);
+        try (var api = new Api(connectionFile);
+                var clients = new Clients(new Recorder(api, submit, workload, recordFile()), workload, seed)) {
+            clients.start();
+            weather.pass();
+            clients.finish();
+        }
+    }
+
+    List<Exchange> readRecord() throws IOException {
+        return Json.readLines(recordFile(), Exchange.class);
+    }
+
+    Verdict judge(List<Exchange> record, List<Command> furtherReplayers)
+            throws IOException, InterruptedException, ExecutionException {
+        List<Command> replayers = Stream.concat(Stream.of(reachline.with("replay")), furtherReplayers.stream())
+                .toList();
+        return Verdict.of(workload, record, replayers, folder.resolve("traces"));
+    }
+
+    private Path recordFile() {
+        return folder.resolve("record.jsonl");
+    }
+}

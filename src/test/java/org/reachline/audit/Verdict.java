@@ -1,0 +1,45 @@
+package org.reachline.audit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+
+/** What a record shows: the breaches, and how much was put to the test. */
+record Verdict(
+        List<Breach> breaches, Map<String, Long> jobsByStatus, long resumedJobs, int requests, int counterexamples) {
+    static Verdict of(Workload workload, List<Exchange> record, List<Command> replayers, Path traces)
+            throws IOException, InterruptedException, ExecutionException {
+        var breaches = new LinkedHashSet<>(AnswerRules.check(workload, record));
+        breaches.addAll(HistoryRules.check(record));
+        breaches.addAll(Replays.check(workload, record, replayers, traces));
+        Collection<Exchange> ends = record.stream()
+                .filter(Exchange::showsEnd)
+                .collect(Collectors.toMap(Exchange::job, end -> end, (first, _) -> first))
+                .values();
+        Map<String, Long> jobsByStatus =
+                ends.stream().collect(Collectors.groupingBy(Exchange::jobStatus, TreeMap::new, Collectors.counting()));
+        if (!jobsByStatus.containsKey("complete")) {
+            breaches.add(new Breach(Breach.Promise.EVERY_JOB_ENDS, "No job was completed"));
+        }
+        long resumed = ends.stream()
+                .filter(end -> end.reply().at("/work/resumed_states").asLong() > 0)
+                .count();
+        return new Verdict(
+                List.copyOf(breaches),
+                jobsByStatus,
+                resumed,
+                record.size(),
+                Replays.claims(record).size());
+    }
+
+    String summary() {
+        return "%d requests; jobs %s, %d of them resumed from a checkpoint; %d distinct counterexamples; %d breaches"
+                .formatted(requests, jobsByStatus, resumedJobs, counterexamples, breaches.size());
+    }
+}

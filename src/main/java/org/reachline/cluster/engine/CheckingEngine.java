@@ -31,11 +31,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     /** Enough to hide the store's round trips, and few enough that a night's first seconds do not flood it. */
     private static final int LOOKUP_THREADS = 4;
 
-    private final Path folder;
     private final MemoryPool memory;
     private final ReplicatedStore store;
     private final Planner planner;
     private final Explorer explorer;
+    private final DiskWatch disk;
 
     // The leader limits the jobs of a node, and with them these queues.
     private final ExecutorService drivers;
@@ -44,12 +44,13 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private volatile List<Peer> storeNodes = List.of();
 
     public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
-        this.folder = folder;
+
         memory = new MemoryPool(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory, Savings.forNode());
         explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new CanonicalTasks(store));
+        disk = new DiskWatch(folder, explorer);
         drivers = threads("job-", threads);
     }
 
@@ -79,7 +80,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Set<String> storedRuns() {
-        return explorer.storedRuns();
+        return disk.storedRuns();
     }
 
     @Override
@@ -99,13 +100,14 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public long freeDiskBytes() {
-        return folder.toFile().getUsableSpace();
+        return disk.freeBytes();
     }
 
     @Override
     public void close() {
         drivers.shutdownNow();
         lookups.shutdownNow();
+        disk.close();
         explorer.close();
         planner.close();
         store.close();

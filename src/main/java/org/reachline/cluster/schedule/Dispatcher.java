@@ -16,7 +16,7 @@ final class Dispatcher {
     /** Two cores that exchange states gain too little over one. */
     private static final int SMALLEST_GROUP = 3;
 
-    /** After this long at the front, a run makes do with half of the cores that it wants. */
+    /** Each time that the queue has stood still for this long, its first run makes do with half as many cores. */
     private static final long PATIENCE_MILLIS = 1_000;
 
     /** How long a run that needs most of the cluster gives way to other jobs. */
@@ -66,8 +66,12 @@ final class Dispatcher {
         blockedSinceMillis = OptionalLong.empty();
     }
 
+    /** A run that has run out of memory may be unbounded. It gets more only if it is needed, and most of it last. */
     private boolean givesWay(FairQueue.Claim claim, List<Host> usable, long nowMillis) {
         Run run = claim.run();
+        if (run.setbacks.wholeNodes() > 0 && !run.confirmed) {
+            return true;
+        }
         return run.setbacks.wholeNodes() > Math.ceilDiv(usable.size(), 2)
                 && waiting.queue().hasJobOtherThan(claim.job())
                 && nowMillis - run.queuedMillis < GIVE_WAY_MILLIS;
@@ -92,8 +96,8 @@ final class Dispatcher {
                 ? Placement.onWholeNodes(hosts, wanted, Math.min(wholeNodes, fleet.largestGroup()))
                 : Placement.onFreeCores(hosts, wanted, leastNodes);
         int found = seats.stream().mapToInt(Seat::threads).sum();
-        int enough = run.attempted || blockedMillis(nowMillis) >= PATIENCE_MILLIS ? Math.ceilDiv(wanted, 2) : wanted;
-        return found >= enough ? seats : List.of();
+        long halvings = blockedMillis(nowMillis) / PATIENCE_MILLIS + (run.attempted ? 1 : 0);
+        return found >= wanted * Math.pow(0.5, (double) halvings) ? seats : List.of();
     }
 
     private int wantedCores(Run run, int totalCores) {

@@ -5,7 +5,10 @@ import java.util.List;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 
-/** Gives idle cores to the attempts that are still running when nothing waits, by moving them to larger groups. */
+/**
+ * Gives idle cores to the attempts that are still running when nothing waits, by moving them to larger groups. A
+ * speculative run gets none: it may be unbounded, and never needed.
+ */
 final class Growth {
     private static final long FIRST_MOVE_MILLIS = 300;
 
@@ -34,8 +37,10 @@ final class Growth {
                 - attempts.all().stream()
                         .mapToInt(attempt -> Math.max(0, attempt.run.promisedCores - attempt.cores))
                         .sum();
-        double allRemaining =
-                attempts.all().stream().mapToDouble(Growth::remainingStates).sum();
+        double allRemaining = attempts.all().stream()
+                .filter(attempt -> attempt.run.confirmed)
+                .mapToDouble(Growth::remainingStates)
+                .sum();
         List<Attempt> ripe = attempts.all().stream()
                 .filter(attempt -> ripe(attempt, nowMillis))
                 .sorted(Comparator.comparingLong(Growth::remainingStates).reversed())
@@ -67,6 +72,7 @@ final class Growth {
         boolean onlyExplores = !options.reuse() || options.method() == CheckOptions.Method.EXPLORE;
         long leastAgeMillis = attempt.cores == 1 && onlyExplores ? FIRST_MOVE_MILLIS : LATER_MOVE_MILLIS;
         return !attempt.suspended()
+                && attempt.run.confirmed
                 && attempt.run.spread() == 0
                 && attempt.progress.frontier() >= LEAST_FRONTIER
                 && nowMillis - attempt.startedMillis >= leastAgeMillis;

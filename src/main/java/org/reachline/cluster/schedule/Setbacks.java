@@ -8,7 +8,7 @@ final class Setbacks {
     enum Kind {
         NODE_LOST(2),
         INTERRUPTED(1),
-        DISK_FULL(15),
+        DISK_FULL(10),
         CRASHED(20);
 
         private final int cost;

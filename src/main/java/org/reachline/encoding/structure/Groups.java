@@ -1,5 +1,7 @@
 package org.reachline.encoding.structure;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,6 +24,7 @@ final class Groups {
     private final Concurrency concurrency;
     private final Flow flow;
     private final int[][] links;
+    private final ListMultimap<Integer, Flow.Arcs> takers = ArrayListMultimap.create();
 
     private Groups(Concurrency concurrency) {
         this.concurrency = concurrency;
@@ -32,6 +35,7 @@ final class Groups {
         }
         for (Flow.Arcs transition : flow.transitions()) {
             for (Transition.Take take : transition.takes()) {
+                takers.put(take.place(), transition);
                 for (Transition.Put put : transition.puts()) {
                     neighbours.get(take.place()).add(put.place());
                     neighbours.get(put.place()).add(take.place());
@@ -97,15 +101,10 @@ final class Groups {
 
     private boolean alwaysMarked(List<Integer> places) {
         Set<Integer> members = Set.copyOf(places);
-        for (Flow.Arcs transition : flow.transitions()) {
-            boolean takes = false;
-            for (Transition.Take take : transition.takes()) {
-                takes |= members.contains(take.place());
-            }
-            if (takes && transition.puts().stream().noneMatch(put -> members.contains(put.place()))) {
-                return false;
-            }
-        }
-        return places.stream().anyMatch(place -> flow.declared()[place] > 0);
+        return places.stream().anyMatch(place -> flow.declared()[place] > 0)
+                && places.stream()
+                        .flatMap(place -> takers.get(place).stream())
+                        .allMatch(transition ->
+                                transition.puts().stream().anyMatch(put -> members.contains(put.place())));
     }
 }

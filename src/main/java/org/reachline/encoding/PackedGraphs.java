@@ -21,7 +21,7 @@ import org.reachline.task.Task;
  * other task gets tuples of component states if it can, and compact fields if not.
  */
 public final class PackedGraphs implements StateGraphs {
-    // Work for a probe, in its own units. A warm JVM does some 100,000 in a millisecond.
+    // Work for a probe, in places copied.
     private static final long CENSUS_WORK = 200_000;
     private static final long SHORT_ROAM_WORK = 500_000;
     private static final long LONG_ROAM_WORK = 20_000_000;
@@ -102,12 +102,9 @@ public final class PackedGraphs implements StateGraphs {
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             int[] declared = nets.declared(configuration).marking();
             for (int place = 0; place < declared.length; place++) {
-                if (seen[configuration][place] > Math.max(1, declared[place])
-                        && (tables.isEmpty()
-                                || tables.get()
-                                        .cappedPlaces()
-                                        .get(configuration)
-                                        .get(place))
+                boolean mayOutgrow = tables.isEmpty() || tables.get().isCapped(configuration, place);
+                if (mayOutgrow
+                        && seen[configuration][place] > Math.max(1, declared[place])
                         && fields.bound(configuration, place) > Integer.MAX_VALUE) {
                     return true;
                 }

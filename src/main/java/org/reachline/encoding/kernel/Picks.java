@@ -1,10 +1,9 @@
 package org.reachline.encoding.kernel;
 
-import java.util.Arrays;
-
 /**
- * Turns a mask for each state of a block into one list of states and bits. It goes round the states instead of round
- * the bits, since a loop over each mask would end at a branch that cannot be predicted. One thread uses it at a time.
+ * Turns a mask for each state of a block into one list, by state and then by bit: in that order a state tends to be
+ * reached first with its best hint. It fills the list by going round the states, since a loop over each mask would end
+ * at a branch that cannot be predicted. One thread uses it at a time.
  */
 public final class Picks {
     private static final int BIT_WIDTH = 6;
@@ -12,32 +11,34 @@ public final class Picks {
     private int[] picks = new int[Block.CAPACITY];
     private final long[] rests = new long[Block.CAPACITY + 1];
     private final int[] owners = new int[Block.CAPACITY + 1];
+    private final int[] firstPicks = new int[Block.CAPACITY];
 
     /** Lists the bits of the first {@code size} masks that are also in {@code among}, and returns their number. */
     public int list(long[] masks, int size, long among) {
         int open = 0;
+        int count = 0;
         for (int index = 0; index < size; index++) {
             long rest = masks[index] & among;
             rests[open] = rest;
-            owners[open] = index << BIT_WIDTH;
+            owners[open] = index;
             open += oneUnlessZero(rest);
+            firstPicks[index] = count;
+            count += Long.bitCount(rest);
         }
-        int count = 0;
-        while (open > 0) {
-            if (picks.length < count + open) {
-                picks = Arrays.copyOf(picks, 2 * picks.length);
-            }
+        if (picks.length < count) {
+            picks = new int[2 * count];
+        }
+        for (int round = 0; open > 0; round++) {
             int stillOpen = 0;
             for (int index = 0; index < open; index++) {
                 long rest = rests[index];
                 int owner = owners[index];
-                picks[count + index] = owner | Long.numberOfTrailingZeros(rest);
+                picks[firstPicks[owner] + round] = owner << BIT_WIDTH | Long.numberOfTrailingZeros(rest);
                 rest &= rest - 1;
                 rests[stillOpen] = rest;
                 owners[stillOpen] = owner;
                 stillOpen += oneUnlessZero(rest);
             }
-            count += open;
             open = stillOpen;
         }
         return count;

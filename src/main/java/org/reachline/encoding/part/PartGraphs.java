@@ -32,6 +32,10 @@ public final class PartGraphs {
 
     /** A graph, and for each configuration the places that may outgrow it. All others are bounded. */
     public record Found(StateGraph graph, List<BitSet> cappedPlaces) {
+        public boolean isCapped(int configuration, int place) {
+            return cappedPlaces.get(configuration).get(place);
+        }
+
         public boolean complete() {
             return cappedPlaces.stream().allMatch(BitSet::isEmpty);
         }

@@ -22,13 +22,14 @@ final class Balancer {
     private static final int EQUAL_WEIGHT = 1000;
     private static final int SAMPLE_STATES = 1 << 14;
     private static final int NETWORK_WIDTH_FACTOR = 8;
-    private static final int CLASSES_PER_OWNER = 600;
+    private static final int CLASSES_PER_OWNER = 2000;
     private static final long RESTORE_NANOS_PER_STATE = 80;
-    private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
     private static final int WORTHWHILE_BITS = 3;
     private static final double MAX_SKEW = 1.2;
     private static final double MAX_SLOWNESS = 1.4;
+    private static final int SLOWNESS_PATIENCE = 30;
 
     private final Group group;
     private final Shape shape;
@@ -98,17 +99,20 @@ final class Balancer {
             patienceNanos *= 2;
             return change(shape.stateBits(), equalWeights(1));
         }
+        long meanNanos = counts.busyNanos() / layout.owners();
+        // While all are busy, or early on, skew only shows which workers have run ahead.
         if (layout.ownerBits() < shape.stateBits()
+                && counts.busiestNanos() > MAX_SKEW * meanNanos
                 && skew(counts, loads) > MAX_SKEW
                 && counts.visited() > 2 * EARLY_STATES_PER_OWNER * layout.owners()) {
-            // Earlier, skew mostly shows which workers started first.
+
             leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
             return change(ownerBits(loads), layout.weights());
         }
-        long meanNanos = counts.busyNanos() / layout.owners();
+
         long restoreNanos = counts.visited() / layout.owners() * RESTORE_NANOS_PER_STATE;
         if (counts.busiestNanos() > MAX_SLOWNESS * meanNanos
-                && counts.busiestNanos() - meanNanos > 10 * patienceNanos + restoreNanos) {
+                && counts.busiestNanos() - meanNanos > SLOWNESS_PATIENCE * patienceNanos + restoreNanos) {
             patienceNanos *= 2;
             return change(layout.ownerBits(), weightsBySpeed(loads, meanNanos));
         }

@@ -123,9 +123,11 @@ public final class TextReport {
             parts.add("reused " + Words.count(reuse.reused().size(), "module space"));
         }
         if (!reuse.rebuilt().isEmpty()) {
-            String cause = reuse.changed().isEmpty() ? "" : " for new or changed " + Words.some(reuse.changed());
-            parts.add("built " + Words.count(reuse.rebuilt().size(), "module space") + cause);
+            parts.add("built " + Words.count(reuse.rebuilt().size(), "module space"));
         }
-        return parts.isEmpty() ? "" : ": " + String.join(", ", parts);
+        if (!reuse.changed().isEmpty()) {
+            parts.add("new or changed: " + Words.some(reuse.changed()));
+        }
+        return parts.isEmpty() ? "" : " (" + String.join("; ", parts) + ")";
     }
 }

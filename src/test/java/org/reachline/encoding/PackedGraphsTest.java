@@ -72,6 +72,19 @@ class PackedGraphsTest {
     }
 
     @Test
+    void rivalsThatLackOneOfTheirEventsDoNotMultiplyTheSearch() {
+        StringBuilder net =
+                new StringBuilder("place go = 1, fault transition tick : go -> transition alarm : fault ->");
+        for (int cell = 0; cell < 60; cell++) {
+            net.append(" place pN = 1 transition runN : pN -> on tick transition stopN : pN -> on tick and alarm"
+                    .replace("N", Integer.toString(cell)));
+        }
+        Task task = Samples.task(Samples.net(net.toString()));
+
+        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, "rivals");
+    }
+
+    @Test
     void idleTimeIsJumpedOver() {
         Task task = Samples.task(Samples.net("""
                 place a = 1, b = 1, c, d

@@ -17,6 +17,7 @@ final class StepBuilder {
     /** The forced transitions that may join the present start, in causal order, and what the undecided ones take. */
     private final int[] candidates;
 
+    private final boolean[] isCandidate;
     private final long[] undecidedDemand;
     private final BitSet pendingRanks = new BitSet();
     private int candidateCount;
@@ -30,6 +31,7 @@ final class StepBuilder {
         members = new int[net.transitionCount()];
         isMember = new boolean[net.transitionCount()];
         candidates = new int[net.transitionCount()];
+        isCandidate = new boolean[net.transitionCount()];
         taken = new long[net.placeCount()];
         undecidedDemand = new long[net.placeCount()];
     }
@@ -69,6 +71,7 @@ final class StepBuilder {
         boolean more = decide(0, visitor);
         for (int index = 0; index < candidateCount; index++) {
             addTakes(candidates[index], undecidedDemand, -1);
+            isCandidate[candidates[index]] = false;
         }
         return more;
     }
@@ -81,8 +84,9 @@ final class StepBuilder {
         for (int rank = pendingRanks.nextSetBit(0); rank >= 0; rank = pendingRanks.nextSetBit(rank)) {
             pendingRanks.clear(rank);
             int transition = net.atCausalRank(rank);
-            if (hasTokensFor(transition) && isOpen(transition)) {
+            if (hasTokensFor(transition) && isOpen(transition) && isTriggered(transition, true)) {
                 candidates[candidateCount++] = transition;
+                isCandidate[transition] = true;
                 addTakes(transition, undecidedDemand, 1);
                 awaitFollowers(transition);
             }
@@ -130,7 +134,7 @@ final class StepBuilder {
     }
 
     private boolean canJoin(int transition) {
-        return hasTokensFor(transition) && isTriggered(transition);
+        return hasTokensFor(transition) && isTriggered(transition, false);
     }
 
     private boolean isContested(int transition) {
@@ -143,19 +147,20 @@ final class StepBuilder {
         return false;
     }
 
-    private boolean isTriggered(int transition) {
+    /** Whether the set triggers a transition, or would with all candidates in it. */
+    private boolean isTriggered(int transition, boolean withCandidates) {
         Net.Arcs arcs = net.arcs(transition);
         for (int[] drivers : arcs.triggers()) {
-            if (containsAny(drivers) != arcs.needsAll()) {
+            if (containsAny(drivers, withCandidates) != arcs.needsAll()) {
                 return !arcs.needsAll();
             }
         }
         return arcs.needsAll();
     }
 
-    private boolean containsAny(int[] transitions) {
+    private boolean containsAny(int[] transitions, boolean withCandidates) {
         for (int transition : transitions) {
-            if (isMember[transition]) {
+            if (isMember[transition] || (withCandidates && isCandidate[transition])) {
                 return true;
             }
         }

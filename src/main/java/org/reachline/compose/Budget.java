@@ -8,7 +8,8 @@ public interface Budget {
     /**
      * Returns to let the work go on, blocks to pause it, or throws to end it.
      *
-     * @param statesKnown about how many states are known to be reachable so far; it errs on the low side
+     * @param statesKnown how many states are known to be reachable so far, counting those passed while waiting; it
+     *     rises in jumps
      */
     void poll(long statesKnown);
 

@@ -23,12 +23,20 @@ final class Census {
     private final Forest forest;
     private final Mode mode;
     private final BitSet fired = new BitSet();
+    /** For each switch within the task, the ticks that change nothing that it keeps. */
+    private final Map<Passage, Relation> keptStill = new LinkedHashMap<>();
+
     private BigInteger edges = BigInteger.ZERO;
 
     private Census(SymbolicTask task, Mode mode) {
         this.task = task;
         this.forest = task.forest;
         this.mode = mode;
+        for (Passage passage : task.leaving(mode)) {
+            passage.carry()
+                    .ifPresent(carry -> keptStill.put(
+                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keeps)));
+        }
     }
 
     static Share of(SymbolicTask task, Mode mode, Reachability reachability) {
@@ -59,12 +67,6 @@ final class Census {
         if (!mode.dynamics().timed()) {
             return;
         }
-        Map<Passage, Relation> keptStill = new LinkedHashMap<>();
-        for (Passage passage : task.leaving(mode)) {
-            passage.carry()
-                    .ifPresent(carry -> keptStill.put(
-                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keeps)));
-        }
         try (Forest.Root waiting = forest.hold(states)) {
             IntBinaryOperator before = (_, value) -> value;
             for (long delay = 1; waiting.get() != Forest.EMPTY; delay++) {
@@ -74,18 +76,21 @@ final class Census {
                             waiting.get(), scratch.test(mode.dynamics().tick(), before));
                     waiting.set(forest.difference(able, task.images.image(able, scratch.test(mode.still(), before))));
                     add(waiting.get(), scratch.test(mode.dynamics().step(), now));
-                    for (Map.Entry<Passage, Relation> entry : keptStill.entrySet()) {
-                        // A switch has one more target whenever the wait has changed what it keeps.
-                        int open =
-                                task.images.image(waiting.get(), entry.getKey().guard());
-                        add(open, Relation.IDENTITY);
-                        edges = edges.subtract(task.counter.pairs(open, scratch.test(entry.getValue(), before), fired));
-                    }
+                    addSwitches(waiting.get(), before, scratch);
                 }
                 before = now;
                 forest.tidy();
             }
         }
+    }
+
+    /** A switch has one more target for each state in which the last unit of waiting changed what it keeps. */
+    private void addSwitches(int waiting, IntBinaryOperator before, Relations scratch) {
+        keptStill.forEach((passage, still) -> {
+            int open = task.images.image(waiting, passage.guard());
+            edges = edges.add(task.counter.size(open))
+                    .subtract(task.counter.pairs(open, scratch.test(still, before), fired));
+        });
     }
 
     private void add(int states, Relation relation) {

@@ -14,11 +14,10 @@ import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
 /**
- * One composition. The same order of levels can cost fifty times more upside down, and the layout only guesses which
+ * One composition. The same order of levels can cost tens of times more upside down, and the layout only guesses which
  * way is up. So a long attempt is interrupted at ever longer intervals, for a shorter one that runs the other way up.
  */
 final class Contest {
-
     private static final int INTERVAL_GROWTH = 4;
     private static final int CHALLENGER_HANDICAP = 4;
 
@@ -43,8 +42,8 @@ final class Contest {
         scale = TimeScale.of(task.model());
         this.task = scale.shrink(task);
         this.workshop = workshop;
-        nextChallenge = workshop.tuning().challengeWork();
         this.budget = budget;
+        nextChallenge = workshop.tuning().challengeWork();
     }
 
     Composition run() {

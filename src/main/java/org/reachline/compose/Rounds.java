@@ -21,7 +21,15 @@ final class Rounds implements AutoCloseable {
     private final List<Round> rounds = new ArrayList<>();
 
     /** For each configuration: the moments that a round starts with, and all that steps lead to from them. */
-    private record Round(List<Forest.Root> starts, List<Forest.Root> moments) {}
+    private record Round(List<Forest.Root> starts, List<Forest.Root> moments) {
+        int startsOf(int configuration) {
+            return starts.get(configuration).get();
+        }
+
+        int momentsOf(int configuration) {
+            return moments.get(configuration).get();
+        }
+    }
 
     Rounds(SymbolicTask task) {
         this.task = task;
@@ -39,13 +47,13 @@ final class Rounds implements AutoCloseable {
                         mode -> mode.saturation().close(starts.get(mode.index()).get()))));
     }
 
-    /** Returns a path to a target if the last round meets it, unless the meter passes the limit first. No earlier round may meet it, or the path could idle. */
+    /**
+     * Returns a path to a target if the last round meets it, unless the meter passes the limit first. No earlier round
+     * may meet it, or the path could idle.
+     */
     Optional<Witness> witness(Target target, long workLimit) {
         int met = target.select()
-                .applyAsInt(rounds.getLast()
-                        .moments()
-                        .get(target.goal().configuration())
-                        .get());
+                .applyAsInt(rounds.getLast().momentsOf(target.goal().configuration()));
         return met == Forest.EMPTY ? Optional.empty() : walkBack(target.goal(), met, workLimit);
     }
 
@@ -58,13 +66,12 @@ final class Rounds implements AutoCloseable {
     }
 
     private int nextStarts(Mode mode) {
-        List<Forest.Root> last = rounds.getLast().moments();
+        Round last = rounds.getLast();
         int starts =
-                task.images.image(last.get(mode.index()).get(), mode.dynamics().tick());
+                task.images.image(last.momentsOf(mode.index()), mode.dynamics().tick());
         for (Passage passage : task.passages) {
             if (passage.target() == mode.index()) {
-                starts = forest.union(
-                        starts, task.cross(passage, last.get(passage.source()).get()));
+                starts = forest.union(starts, task.cross(passage, last.momentsOf(passage.source())));
             }
         }
         return starts;
@@ -77,12 +84,7 @@ final class Rounds implements AutoCloseable {
         for (int index = rounds.size() - 1; ; index--) {
             Round round = rounds.get(index);
             Optional<StepRun> run = StepRun.between(
-                    task,
-                    mode,
-                    round.starts().get(mode.index()).get(),
-                    round.moments().get(mode.index()).get(),
-                    targets,
-                    workLimit);
+                    task, mode, round.startsOf(mode.index()), round.momentsOf(mode.index()), targets, workLimit);
             if (run.isEmpty()) {
                 return Optional.empty();
             }
@@ -91,16 +93,16 @@ final class Rounds implements AutoCloseable {
             if (index == 0) {
                 return Optional.of(new Witness(goal, mode.index(), List.copyOf(backward)));
             }
-            List<Forest.Root> before = rounds.get(index - 1).moments();
+            Round before = rounds.get(index - 1);
             targets = task.images.sources(
-                    before.get(mode.index()).get(), mode.dynamics().tick(), forest.singleton(start));
+                    before.momentsOf(mode.index()), mode.dynamics().tick(), forest.singleton(start));
             if (targets != Forest.EMPTY) {
                 delayFirst(backward);
                 continue;
             }
             for (Passage passage : task.passages) {
                 if (passage.target() == mode.index()) {
-                    targets = task.uncross(passage, before.get(passage.source()).get(), forest.singleton(start));
+                    targets = task.uncross(passage, before.momentsOf(passage.source()), forest.singleton(start));
                     if (targets != Forest.EMPTY) {
                         backward.addFirst(new Move.Reconfigure(0, passage.index()));
                         mode = task.modes.get(passage.source());

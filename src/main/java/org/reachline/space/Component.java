@@ -67,7 +67,9 @@ public final class Component {
         return inputs;
     }
 
-    /** Whether the declared state stays as it is until an input changes it: no clock runs, and nothing fires unasked. */
+    /**
+     * Whether the declared state stays as it is until an input changes it: no clock runs, and nothing fires unasked.
+     */
     public boolean startsAtRest() {
         State declared = net.declared();
         return net.later(declared, 1).equals(declared)

@@ -67,7 +67,8 @@ public final class GrowingSpace {
     /**
      * Returns a state's steps as pairs of an action and a target.
      *
-     * @param possible the local transitions that may fire; the caller knows the others to be neither chosen nor triggered
+     * @param possible the local transitions that may fire; the caller knows the others to be neither chosen nor
+     *     triggered
      * @throws SpaceLimitException if there are too many
      */
     public int[] steps(int number, BitSet possible) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.reachline.model.Configuration;
+import org.reachline.model.Location;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.space.LocalTransition.Trigger;
@@ -33,10 +34,12 @@ final class NetCutter {
     }
 
     LocalNet cut(Rules rules) {
-        List<LocalTransition> local = transitions.stream()
-                .map(transition -> localize(configuration.transitions().get(transition)))
-                .toList();
-        long[] stops = configuration.clockStops();
+        List<Transition> own =
+                transitions.stream().map(configuration.transitions()::get).toList();
+        List<LocalTransition> local = own.stream().map(this::localize).toList();
+        // Arcs never leave an instance, so the other transitions have no say in these clocks.
+        long[] stops =
+                new Configuration("", configuration.places(), own, List.of(), List.of(), Location.NONE).clockStops();
         return new LocalNet(
                 places.stream()
                         .map(place -> configuration.places().get(place).tokens())

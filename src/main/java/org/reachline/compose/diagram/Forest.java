@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * Holds sets of equally long vectors of small numbers, and combines them. A set is an int, and equal sets are equal
- * ints. It stays valid until the next {@link #tidy()}, unless a {@link Root} holds it.
+ * ints. It stays valid until the next {@link #tidy()}, unless a {@link Root} or an open {@link NodeBuilder} holds it.
  */
 public final class Forest {
     public static final int EMPTY = 0;

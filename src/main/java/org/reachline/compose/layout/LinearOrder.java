@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Searches for an order of a hypergraph with a small total span. It starts from the best order of a coarser graph and from several breadth-first orders, pulls vertices to the centres of their edges, then moves them one by one. Deterministic, and bounded in work.
+ * Searches for an order of a hypergraph with a small total span. It starts from the best order of a coarser graph and
+ * from several breadth-first orders, pulls vertices to the centres of their edges, then moves them one by one.
+ * Deterministic, and bounded in work.
  */
 final class LinearOrder {
     private static final int MAX_STARTS = 6;

@@ -19,8 +19,8 @@ final class Orientation {
     private Orientation() {}
 
     /**
-     * Turns each connected group of vertices by itself, and puts the busiest groups lowest. Clocks, which read nothing and never rest, go
-     * to the very bottom, unless they are so many that this would tear the order apart.
+     * Turns each connected group of vertices by itself, and puts the busiest groups lowest. Clocks, which read nothing
+     * and never rest, go to the very bottom, unless they are so many that this would tear the order apart.
      */
     static int[] of(Hypergraph graph, int[] order, IntPredicate startsBusy, IntPredicate isClock) {
         int[] clocks = Arrays.stream(order).filter(isClock).toArray();

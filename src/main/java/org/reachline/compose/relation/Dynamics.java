@@ -18,7 +18,8 @@ import org.reachline.model.Rules;
 /**
  * How the states of one configuration change. Arcs of steps are labelled with the transitions that they fire.
  *
- * @param stepsByLevel for each level, steps that touch nothing above it; together they are all steps, some perhaps twice
+ * @param stepsByLevel for each level, steps that touch nothing above it; together they are all steps, some perhaps
+ *     twice
  * @param step every step exactly once, over whole states
  * @param tick one unit of waiting where nothing is due; the identity if the configuration has no clocks
  */
@@ -42,7 +43,6 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
 
     private static Dynamics ofComponents(
             Configuration configuration, Rules rules, Wiring wiring, Relations relations, Meter meter) {
-
         Constraints constraints = new Constraints(meter);
         List<Integer> spontaneous = wiring.spontaneous();
         Map<Wiring.Reach, List<Integer>> groups = spontaneous.stream()

@@ -15,7 +15,9 @@ import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
 import org.reachline.model.Formula;
 
-/** Makes filters that keep the states in which a formula holds. Each level fills in its places and passes on the rest. */
+/**
+ * Makes filters that keep the states in which a formula holds. Each level fills in its places and passes on the rest.
+ */
 public final class FormulaFilters {
     private static final Formula FALSE = new Formula.Or(List.of());
 

@@ -15,7 +15,9 @@ import org.reachline.compose.layout.PlaceLevel;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
 
-/** The transitions of a plain Petri net as relations over its places. Equal tails are shared, and so are their results. */
+/**
+ * The transitions of a plain Petri net as relations over its places. Equal tails are shared, and so are their results.
+ */
 final class PlaceSteps {
     private final List<PlaceLevel> levels;
     private final Relations relations;

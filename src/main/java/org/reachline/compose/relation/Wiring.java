@@ -19,7 +19,9 @@ final class Wiring {
     private final int[] levelOfTransition;
     private final ListMultimap<Integer, Integer> followers = ArrayListMultimap.create();
 
-    /** What a spontaneous transition's steps involve beyond its own level. Those that agree in it share one relation. */
+    /**
+     * What a spontaneous transition's steps involve beyond its own level. Those that agree in it share one relation.
+     */
     record Reach(int level, BitSet support, BitSet forcedElsewhere) {}
 
     Wiring(Configuration configuration, List<ComponentLevel> levels) {

@@ -10,7 +10,7 @@ MODELS_PER_RUN = 200
 def check(models, options):
     """Yields one result for each model, in order."""
     for start in range(0, len(models), MODELS_PER_RUN):
-        batch = models[start:start + MODELS_PER_RUN]
+        batch = models[start : start + MODELS_PER_RUN]
         run = subprocess.run([LAUNCHER, "check", "--json", *options, *batch], capture_output=True, text=True)
         results = [json.loads(line) for line in run.stdout.splitlines()]
         if len(results) != len(batch):

@@ -8,7 +8,7 @@ export async function get(path) {
   return body;
 }
 
-function keepLargeCountsExact(key, value, context) {
+function keepLargeCountsExact(_key, value, context) {
   return value > Number.MAX_SAFE_INTEGER && /^\d+$/.test(context?.source) ? BigInt(context.source) : value;
 }
 

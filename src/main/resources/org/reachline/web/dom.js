@@ -7,7 +7,11 @@ export function element(tag, properties = {}, ...children) {
 }
 
 export function table(className, headings, rows) {
-  const head = element("tr", {}, headings.map((heading) => element("th", { scope: "col" }, heading)));
+  const head = element(
+    "tr",
+    {},
+    headings.map((heading) => element("th", { scope: "col" }, heading)),
+  );
   const body = rows.map((cells) => element("tr", {}, cells.map(cell)));
   return element("table", { className }, element("thead", {}, head), element("tbody", {}, body));
 }

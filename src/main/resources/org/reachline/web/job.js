@@ -7,22 +7,38 @@ export function jobView(root, job, configuration) {
   const path = `jobs/${encodeURIComponent(job)}`;
   return async () => {
     const result = await get(path);
-    const found = result.configurations?.flatMap((row) => row.counterexamples) ?? [result.counterexample].filter(Boolean);
-    root.replaceChildren(element("h1", {}, result.model), element("p", { className: "quiet" }, `Job ${job}: ${result.status}`));
+    const found =
+      result.configurations?.flatMap((row) => row.counterexamples) ?? [result.counterexample].filter(Boolean);
+    root.replaceChildren(
+      element("h1", {}, result.model),
+      element("p", { className: "quiet" }, `Job ${job}: ${result.status}`),
+    );
     if (result.error) root.append(element("pre", { className: "violated" }, result.error));
-    if (result.progress) root.append(tiles([result.progress.states, "states so far"], [result.progress.frontier, "frontier"]));
+    if (result.progress)
+      root.append(tiles([result.progress.states, "states so far"], [result.progress.frontier, "frontier"]));
     if (result.configurations) root.append(totals(result));
     if (found.length) root.append(await counterexamples(path, found, configuration));
     if (result.configurations) root.append(element("h2", {}, "Configurations"), configurations(job, result));
     if (result.warnings?.length) {
-      root.append(element("h2", {}, "Warnings"), element("ul", {}, result.warnings.map((line) => element("li", {}, line))));
+      root.append(
+        element("h2", {}, "Warnings"),
+        element(
+          "ul",
+          {},
+          result.warnings.map((line) => element("li", {}, line)),
+        ),
+      );
     }
     return !isPending(result);
   };
 }
 
 function tiles(...counts) {
-  return element("div", { className: "tiles" }, counts.filter(([value]) => value !== null).map(([value, label]) => tile(number(value), label)));
+  return element(
+    "div",
+    { className: "tiles" },
+    counts.filter(([value]) => value !== null).map(([value, label]) => tile(number(value), label)),
+  );
 }
 
 function totals({ states, edges, work }) {
@@ -40,7 +56,10 @@ async function counterexamples(path, found, configuration) {
     const story = await get(`${path}/timeline?counterexample=${index}`);
     if (index === choice.selectedIndex) stage.replaceChildren(timeline(story));
   };
-  choice.selectedIndex = Math.max(0, found.findIndex((one) => one.configuration === configuration));
+  choice.selectedIndex = Math.max(
+    0,
+    found.findIndex((one) => one.configuration === configuration),
+  );
   choice.onchange = () => load().catch((failure) => stage.replaceChildren(failure.message));
   await load();
   return element("section", {}, element("h2", {}, "Counterexample ", choice), stage);
@@ -55,5 +74,9 @@ function configurations(job, result) {
     const answer = { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source;
     return [row.name, numberCell(row.states), numberCell(row.edges), verdict, answer, row.reuse.changed.join(", ")];
   });
-  return table("configurations", ["Configuration", "States", "Edges", "Verdict", "Answer", "New or changed modules"], rows);
+  return table(
+    "configurations",
+    ["Configuration", "States", "Edges", "Verdict", "Answer", "New or changed modules"],
+    rows,
+  );
 }

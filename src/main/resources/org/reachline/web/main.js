@@ -11,7 +11,8 @@ async function show() {
   const [, page, job, configuration] = location.hash.split("/").map(decodeURIComponent);
   const root = document.createElement("main");
   document.querySelector("main").replaceWith(root);
-  const refresh = page === "jobs" ? jobView(root, job, configuration) : page === "nodes" ? nodesView(root) : nightView(root);
+  const refresh =
+    page === "jobs" ? jobView(root, job, configuration) : page === "nodes" ? nodesView(root) : nightView(root);
   for (let final = false; root.isConnected && !final; ) {
     try {
       final = !document.hidden && (await refresh());

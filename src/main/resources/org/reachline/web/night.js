@@ -1,5 +1,5 @@
 // The night at a glance: how far it has come, and every revision's verdict in every configuration.
-import { VERDICTS, describeVerdict, get, isPending, verdictOf } from "./api.js";
+import { describeVerdict, get, isPending, VERDICTS, verdictOf } from "./api.js";
 import { duration, element, number, numberCell, table, tile } from "./dom.js";
 
 const MOST_JOBS = 1000;
@@ -15,7 +15,13 @@ export function nightView(root) {
   );
   root.append(
     summary,
-    element("div", { className: "controls" }, search, element("label", {}, findingsOnly, "Only what needs attention"), legend),
+    element(
+      "div",
+      { className: "controls" },
+      search,
+      element("label", {}, findingsOnly, "Only what needs attention"),
+      legend,
+    ),
     matrix,
   );
   let jobs = [];
@@ -34,7 +40,9 @@ export function nightView(root) {
     const [listed, status] = await Promise.all([get(`jobs?limit=${MOST_JOBS}`), get("status")]);
     jobs = listed.jobs;
     const now = { states: status.progress.states, millis: performance.now() };
-    const rate = previous ? Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis)) : null;
+    const rate = previous
+      ? Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis))
+      : null;
     previous = now;
     summary.replaceChildren(...progress(jobs, status, rate));
     const state = jobs.map((job) => `${job.job} ${job.status} ${job.progress.states}`).join() || "none";
@@ -76,8 +84,13 @@ function verdictTable(jobs) {
   const all = [...new Set(jobs.flatMap((job) => job.verdicts.map((verdict) => verdict.name)))];
   const names = all.slice(0, MOST_COLUMNS);
   const headings = names.map((name) => element("span", { className: "upright", title: name }, name));
-  if (all.length > names.length) headings.push(element("span", { className: "upright" }, `and ${all.length - names.length} more`));
-  return table("matrix", ["Revision", "Owner", "Status", "States", "Time", ...headings], jobs.map((job) => row(job, names)));
+  if (all.length > names.length)
+    headings.push(element("span", { className: "upright" }, `and ${all.length - names.length} more`));
+  return table(
+    "matrix",
+    ["Revision", "Owner", "Status", "States", "Time", ...headings],
+    jobs.map((job) => row(job, names)),
+  );
 }
 
 function row(job, names) {
@@ -92,7 +105,9 @@ function row(job, names) {
     element("span", { className: `badge ${mood}` }, word),
     numberCell(isPending(job) ? job.progress.states : states || null),
     element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
-    ...names.map((name) => element("td", { className: "verdict" }, verdicts.has(name) ? mark(address, verdicts.get(name)) : "")),
+    ...names.map((name) =>
+      element("td", { className: "verdict" }, verdicts.has(name) ? mark(address, verdicts.get(name)) : ""),
+    ),
   ];
 }
 

@@ -14,23 +14,39 @@ export function nodesView(root) {
         "div",
         { className: "tiles" },
         tile(number(nodes.length), "nodes up"),
-        tile(`${catalog.length - down.length} of ${catalog.length}`, "catalog members up", down.length ? "deadlock" : "ok"),
+        tile(
+          `${catalog.length - down.length} of ${catalog.length}`,
+          "catalog members up",
+          down.length ? "deadlock" : "ok",
+        ),
         tile(`${total("busy_threads")} of ${total("threads")}`, "threads busy"),
         tile(number(backlog.running_tasks), "tasks running"),
         tile(number(backlog.queued_tasks), "tasks queued"),
       ),
-      table("nodes", ["Node", "Machine", "Address", "Role", "Busy threads", "Memory", "Free disk"], [
-        ...down.map((name) => [name, "", "", element("span", { className: "badge deadlock" }, "catalog, down"), "", "", ""]),
-        ...nodes.map((node) => [
-          node.peer.name,
-          node.peer.machine,
-          `${node.peer.host}:${node.peer.port}`,
-          role(node.peer.name),
-          load(node.busy_threads, node.threads, number),
-          load(node.used_memory_bytes, node.memory_bytes, gibibytes),
-          gibibytes(node.free_disk_bytes),
-        ]),
-      ]),
+      table(
+        "nodes",
+        ["Node", "Machine", "Address", "Role", "Busy threads", "Memory", "Free disk"],
+        [
+          ...down.map((name) => [
+            name,
+            "",
+            "",
+            element("span", { className: "badge deadlock" }, "catalog, down"),
+            "",
+            "",
+            "",
+          ]),
+          ...nodes.map((node) => [
+            node.peer.name,
+            node.peer.machine,
+            `${node.peer.host}:${node.peer.port}`,
+            role(node.peer.name),
+            load(node.busy_threads, node.threads, number),
+            load(node.used_memory_bytes, node.memory_bytes, gibibytes),
+            gibibytes(node.free_disk_bytes),
+          ]),
+        ],
+      ),
     );
   };
 }

@@ -9,9 +9,22 @@ export function timeline({ title, moments, ending }) {
   const grid = element("div", { className: "scroll" });
   const caption = element("p", { id: "caption", ariaLive: "polite" });
   const reasons = element("div", { id: "ending" }, element("h3", {}, "In the last state"));
-  reasons.append(element("ul", {}, ending.map((line) => element("li", {}, line))));
-  const slider = element("input", { type: "range", min: 0, max: last, ariaLabel: "Step", oninput: () => go(slider.valueAsNumber) });
-  const button = (id, label, target) => element("button", { id, onclick: () => go(target(slider.valueAsNumber)) }, label);
+  reasons.append(
+    element(
+      "ul",
+      {},
+      ending.map((line) => element("li", {}, line)),
+    ),
+  );
+  const slider = element("input", {
+    type: "range",
+    min: 0,
+    max: last,
+    ariaLabel: "Step",
+    oninput: () => go(slider.valueAsNumber),
+  });
+  const button = (id, label, target) =>
+    element("button", { id, onclick: () => go(target(slider.valueAsNumber)) }, label);
 
   function go(wanted) {
     const current = Math.max(0, Math.min(last, wanted));
@@ -30,14 +43,23 @@ export function timeline({ title, moments, ending }) {
     button("next", "Next", (step) => step + 1),
     button("last", "Last", () => last),
   ];
-  return element("div", {}, element("h3", {}, title), element("div", { className: "controls" }, controls, slider), caption, grid, reasons);
+  return element(
+    "div",
+    {},
+    element("h3", {}, title),
+    element("div", { className: "controls" }, controls, slider),
+    caption,
+    grid,
+    reasons,
+  );
 }
 
 // Modules that never fire go last.
 function laneOrder(moments) {
   const fires = new Map();
   for (const moment of moments) {
-    for (const [module, activity] of Object.entries(moment.modules)) fires.set(module, fires.get(module) || activity.fired.length > 0);
+    for (const [module, activity] of Object.entries(moment.modules))
+      fires.set(module, fires.get(module) || activity.fired.length > 0);
   }
   return [...fires.keys()].sort((a, b) => fires.get(b) - fires.get(a) || a.localeCompare(b, "en", { numeric: true }));
 }
@@ -48,12 +70,18 @@ function columns(moments, lanes, first, current, go) {
   const headings = ["Module"];
   moments.slice(0, first + COLUMNS).forEach((moment, step) => {
     const activities = new Map(Object.entries(moment.modules));
-    activities.forEach((activity, module) => apply(activity, markings.get(module)));
+    for (const [module, activity] of activities) apply(activity, markings.get(module));
     if (step < first) return;
     const switched = moment.action.startsWith("switch ") ? `${moment.action} → ${moment.configuration}` : "";
-    headings.push([element("small", {}, `step ${number(step)}`), `t = ${number(moment.time)}`, element("small", { className: "fired" }, switched)]);
+    headings.push([
+      element("small", {}, `step ${number(step)}`),
+      `t = ${number(moment.time)}`,
+      element("small", { className: "fired" }, switched),
+    ]);
     const place = step === current ? "current" : step > current ? "later" : "";
-    lanes.forEach((module, lane) => rows[lane].push(cell(activities.get(module), markings.get(module), place, () => go(step))));
+    for (const [lane, module] of lanes.entries()) {
+      rows[lane].push(cell(activities.get(module), markings.get(module), place, () => go(step)));
+    }
   });
   return table("timeline", headings, rows);
 }

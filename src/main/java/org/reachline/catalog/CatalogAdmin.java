@@ -55,6 +55,13 @@ public final class CatalogAdmin {
                 "%s is not one of the catalog's members %s",
                 formerName,
                 before.names());
+        // A replacement that broke off leaves both as members too, but then the successor is not among the known ones.
+        checkArgument(
+                !(known.contains(successor)
+                        && before.contains(successor)
+                        && before.member(formerName).isPresent()),
+                "%s is a member already; name a node that is not",
+                successor.name());
         return regroup(
                 successor, group -> group.contains(successor) ? group.without(formerName) : group.with(successor));
     }
@@ -62,8 +69,10 @@ public final class CatalogAdmin {
     /**
      * Starts the catalog anew from the most complete copy that survives, on those of its members that answer and on the
      * given further nodes. Refuses while it has a leader. Former members that return give up their copies.
+     *
+     * @param mayStartEmpty allows an empty catalog although members that may hold a copy do not answer
      */
-    public Recovery recover(List<Peer> additions) throws IOException, InterruptedException {
+    public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
         Census census = Census.take(transport, knownAnd(additions));
         census.requireAnswers(additions);
         if (census.leader().isPresent()) {
@@ -71,6 +80,10 @@ public final class CatalogAdmin {
                     "the catalog has a leader, so it needs no recovery; replace its dead members instead");
         }
         Optional<Standing> best = census.mostComplete();
+        if (best.isEmpty() && !mayStartEmpty && !known.stream().allMatch(census::answers)) {
+            throw new IOException(
+                    "no node that answers has a copy of the catalog, and some members do not answer. Start them; or, if they are gone for good, give --start-empty, which loses all jobs and results");
+        }
         List<Peer> former = best.map(
                         standing -> standing.group().with(standing.member()).members())
                 .orElse(known);

@@ -18,6 +18,7 @@ import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -64,13 +65,15 @@ final class CatalogCommand {
                             paramLabel = "NAME=HOST:PORT",
                             description = "Running nodes to make members too.")
                     @Nullable
-                    List<String> additions)
+                    List<String> additions,
+            @Option(names = "--start-empty", description = "If no copy is found, give up all jobs and results.")
+                    boolean startEmpty)
             throws IOException, InterruptedException {
         List<Peer> nodes = Objects.requireNonNullElse(additions, List.<String>of()).stream()
                 .map(ClusterCommand::member)
                 .toList();
         change(connection, admin -> {
-            Recovery recovery = admin.recover(nodes);
+            Recovery recovery = admin.recover(nodes, startEmpty);
             describe(recovery);
             return recovery.members();
         });

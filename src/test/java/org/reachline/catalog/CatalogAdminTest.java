@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.transport.Peer;
 
 class CatalogAdminTest {
     @TempDir
@@ -62,7 +63,7 @@ class CatalogAdminTest {
             group.put("job", "kept");
             group.start("spare");
             CatalogAdmin admin = group.admin();
-            assertThatThrownBy(() -> admin.recover(List.of())).hasMessageContaining("needs no recovery");
+            assertThatThrownBy(() -> admin.recover(List.of(), false)).hasMessageContaining("needs no recovery");
             assertThatThrownBy(() -> admin.replace("a", peer("absent"))).hasMessageContaining("absent does not answer");
             assertThatThrownBy(() -> admin.replace("z", peer("spare"))).hasMessageContaining("z is not one of");
         }
@@ -81,7 +82,7 @@ class CatalogAdminTest {
             group.start(List.of("a", "b", "spare"));
             List.of("a", "b").forEach(name -> await(() -> group.standing(name)));
 
-            Recovery recovery = group.admin().recover(List.of(peer("spare")));
+            Recovery recovery = group.admin().recover(List.of(peer("spare")), false);
 
             assertThat(recovery.source()).contains(peer("b"));
             assertThat(recovery.lastChange()).isPresent();
@@ -96,13 +97,35 @@ class CatalogAdminTest {
     }
 
     @Test
+    void aMemberIsNotReplacedByAnotherMember() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            assertThatThrownBy(() -> group.admin().replace("a", peer("b")))
+                    .hasMessageContaining("b is a member already");
+        }
+    }
+
+    @Test
+    void recoveryDoesNotStartEmptyUnaskedWhileAMemberMayHoldACopy() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.stop("a");
+            group.start("spare");
+            List<Peer> spare = List.of(peer("spare"));
+            assertThatThrownBy(() -> group.admin().recover(spare, false)).hasMessageContaining("--start-empty");
+            assertThat(group.member("spare").isMember()).isFalse();
+            assertThat(group.admin().recover(spare, true).members()).isEqualTo(spare);
+        }
+    }
+
+    @Test
     void recoveryWithoutAnyCopySaysSoAndStartsEmpty() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "lost");
             group.stop("a");
             group.wipe("a");
             group.start("a");
-            assertThat(group.admin().recover(List.of()).source()).isEmpty();
+            assertThat(group.admin().recover(List.of(), false).source()).isEmpty();
             assertThat(group.get("job")).isEqualTo("absent");
         }
     }

@@ -57,9 +57,7 @@ public final class Node implements AutoCloseable {
         Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes());
         Worker worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
         Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT.withRetention(config.retention()));
-        boolean listed = config.cluster().catalog().stream()
-                .anyMatch(member -> member.name().equals(self.name()));
-        transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, () -> !listed || catalog.caughtUp())::serve);
+        transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
         loop.start(roles);
         var _ = whenCatalogMember()

@@ -87,9 +87,8 @@ final class RemoteJobService implements JobService {
         return call(new Request.GetMetrics(), String.class);
     }
 
-    /** Asks whether the node is in session with the leader and, if it is a catalog member, has caught up. */
-    CompletableFuture<Boolean> ready() {
-        return call(new Request.IsReady(), Boolean.class);
+    CompletableFuture<Boolean> ready(boolean asMember) {
+        return call(new Request.IsReady(asMember), Boolean.class);
     }
 
     private static Optional<String> objection(JobSpec job) {

@@ -20,6 +20,6 @@ sealed interface Request {
 
     record GetMetrics() implements Request {}
 
-    /** The one request that any node answers itself. */
-    record IsReady() implements Request {}
+    /** The one request that any node answers itself. The caller says whether it must also be a catalog member. */
+    record IsReady(boolean asMember) implements Request {}
 }

@@ -56,8 +56,9 @@ final class RequestServer {
             case Request.GetStatus _ -> atDesk(Desk::status);
             case Request.GetMetrics _ ->
                 CompletableFuture.completedFuture(term().meters().scrape());
-            case Request.IsReady _ ->
-                CompletableFuture.completedFuture(roles.leader().isPresent() && catalogReady.getAsBoolean());
+            case Request.IsReady(boolean asMember) ->
+                CompletableFuture.completedFuture(
+                        roles.leader().isPresent() && (!asMember || catalogReady.getAsBoolean()));
         };
     }
 

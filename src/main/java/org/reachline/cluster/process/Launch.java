@@ -50,7 +50,7 @@ final class Launch {
                 Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();
                 for (Peer node : unready.subList(0, Math.min(atOnce, unready.size()))) {
                     keepRunning(node);
-                    answers.put(node, Readiness.of(node, transport));
+                    answers.put(node, Readiness.of(node, cluster.catalog().contains(node), transport));
                 }
                 if (unready.removeIf(
                         node -> answers.containsKey(node) && answers.get(node).join() && servesHttp(node))) {

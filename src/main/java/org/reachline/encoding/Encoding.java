@@ -15,7 +15,7 @@ import org.reachline.canonical.NumberWriter;
  * @param widths for each configuration and place, the bits that its tokens get where no bound is proven
  */
 record Encoding(Kind kind, int widenings, int[][] widths) {
-    /** Changes whenever the same task and encoding would give other packed states or hints. */
+    /** Must be raised by any change that packs a task otherwise: to fields, ranks, hints or the numbering of spaces. */
     private static final int VERSION = 1;
 
     /** The ways to pack a task. */

@@ -19,7 +19,8 @@ final class NetKernel implements Kernel {
     private final Block sources;
     private final Block predecessors;
     private final long[] enabled = new long[Block.CAPACITY];
-    private final long[] other = new long[Block.CAPACITY];
+    private final long[] fitting = new long[Block.CAPACITY];
+    private final long[] enabledBefore = new long[Block.CAPACITY];
     private final Picks picks = new Picks();
     private final long[] firedRanks;
 
@@ -91,9 +92,9 @@ final class NetKernel implements Kernel {
 
     private void checkRoom(NetTables.Bank bank, Block block) {
         if (bank.room().length > 0) {
-            MaskTable.intersect(bank.room(), -1, sources, other);
+            MaskTable.intersect(bank.room(), -1, sources, fitting);
             for (int index = 0; index < block.size(); index++) {
-                if ((enabled[index] & ~other[index]) != 0) {
+                if ((enabled[index] & ~fitting[index]) != 0) {
                     throw new OutgrownException(packing.unpack(block, index));
                 }
             }
@@ -102,16 +103,16 @@ final class NetKernel implements Kernel {
 
     private void skip(NetTables.Bank bank, Block block) {
         if (tables.looksBack()) {
-            MaskTable.intersect(bank.enabling(), -1, predecessors, other);
+            MaskTable.intersect(bank.enabling(), -1, predecessors, enabledBefore);
         } else {
-            Arrays.fill(other, 0, block.size(), -1);
+            Arrays.fill(enabledBefore, 0, block.size(), -1);
         }
         long[] first = block.column(0);
         long[] skipped = bank.skipped();
         long[] undoing = bank.undoing();
         for (int index = 0, size = block.size(); index < size; index++) {
             int hint = (int) first[index] & (skipped.length - 1);
-            long covered = skipped[hint] & (other[index] | undoing[hint]);
+            long covered = skipped[hint] & (enabledBefore[index] | undoing[hint]);
             enabled[index] = bank.withoutTwins(enabled[index] & ~covered);
         }
     }

@@ -3,7 +3,6 @@ package org.reachline.encoding.field;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.reachline.encoding.hint.Footprint;
 import org.reachline.encoding.hint.Hints;
 import org.reachline.encoding.hint.Ranking;
 import org.reachline.encoding.kernel.MaskTable;
@@ -62,7 +61,7 @@ final class NetTables {
                 && IntStream.range(0, net.placeCount())
                         .anyMatch(place -> layout.fieldOf(place) instanceof Field.Count count && count.width() > 1);
         Hints hints = new Hints(ranking, hintBits, looksBack);
-        deltas = new long[ranking.size() * words];
+        deltas = findDeltas(hints);
         banks = new Bank[ranking.maskWords()];
         Arrays.setAll(banks, word -> bank(net, word, hints));
     }
@@ -92,35 +91,40 @@ final class NetTables {
         return banks;
     }
 
+    private long[] findDeltas(Hints hints) {
+        long[] sums = new long[ranking.size() * words];
+        for (int rank = 0; rank < ranking.size(); rank++) {
+            int start = rank * words;
+            sums[start] = hints.of(rank);
+            ranking.footprint(rank).changes().forEach((place, change) -> {
+                Slot slot = layout.slotOf(place);
+                sums[start + slot.word()] += (change * layout.valueOfToken(place)) << slot.shift();
+            });
+        }
+        return sums;
+    }
+
     private Bank bank(Net net, int word, Hints hints) {
         Demands enabling = new Demands(layout, implied);
         Demands room = new Demands(layout, implied);
         long possible = 0;
         long moving = 0;
         long runStarts = 0;
+        Map<Integer, Long> previousChanges = Map.of();
         int firstRank = word * Long.SIZE;
         for (int rank = firstRank; rank < Math.min(firstRank + Long.SIZE, ranking.size()); rank++) {
             long bit = 1L << rank;
             possible |= net.mayPassTests(ranking.starter(rank)) ? bit : 0;
-            boolean twin = rank > firstRank
-                    && ranking.footprint(rank)
-                            .changes()
-                            .equals(ranking.footprint(rank - 1).changes());
-            runStarts |= twin ? 0 : bit;
-            deltas[rank * words] = hints.of(rank);
-            for (Map.Entry<Integer, Footprint.Use> entry :
-                    ranking.footprint(rank).uses().entrySet()) {
-                int place = entry.getKey();
-                long change = entry.getValue().change();
-                enabling.add(
-                        bit, place, entry.getValue().least(), entry.getValue().most());
-                moving |= change == 0 ? 0 : bit;
-                Slot slot = layout.slotOf(place);
-                deltas[rank * words + slot.word()] += (change * layout.valueOfToken(place)) << slot.shift();
+            Map<Integer, Long> changes = ranking.footprint(rank).changes();
+            moving |= changes.isEmpty() ? 0 : bit;
+            runStarts |= rank > firstRank && changes.equals(previousChanges) ? 0 : bit;
+            previousChanges = changes;
+            ranking.footprint(rank).uses().forEach((place, use) -> enabling.add(bit, place, use.least(), use.most()));
+            changes.forEach((place, change) -> {
                 if (change > 0 && layout.fieldOf(place) instanceof Field.Count count && !count.proven()) {
-                    room.add(bit, place, 0, slot.mask() - change);
+                    room.add(bit, place, 0, layout.slotOf(place).mask() - change);
                 }
-            }
+            });
         }
         return new Bank(
                 firstRank,

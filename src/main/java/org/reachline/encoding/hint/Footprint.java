@@ -81,7 +81,7 @@ public final class Footprint {
         return Collections.unmodifiableSortedMap(uses);
     }
 
-    /** Returns the tokens that the steps add to each place that they change. It is known only where a use is exact. */
+    /** Returns a fresh map of the places that the steps may change, with the tokens added where a use is exact. */
     public Map<Integer, Long> changes() {
         Map<Integer, Long> changes = new TreeMap<>();
         uses.forEach((place, use) -> {

@@ -27,7 +27,11 @@ final class PartTables {
      * @param slot that of its own part
      * @param results its part's state after it fires alone; empty unless it always does, and always fits
      */
-    record Starter(int transition, int hint, Slot slot, char[] results, Situations situations) {}
+    record Starter(int transition, int hint, Slot slot, char[] results, Situations situations) {
+        boolean lone() {
+            return results.length > 0;
+        }
+    }
 
     /**
      * The spontaneous transitions of 64 neighbouring ranks.
@@ -111,11 +115,10 @@ final class PartTables {
             long bit = 1L << rank;
             Starter starter = starters[rank];
             possible |= net.mayPassTests(starter.transition()) ? bit : 0;
-            moving |= starter.results().length > 0
-                            && ranking.footprint(rank).changes().isEmpty()
-                    ? 0
-                    : bit;
-            lone |= starter.results().length > 0 ? bit : 0;
+            boolean selfLoop =
+                    starter.lone() && ranking.footprint(rank).changes().isEmpty();
+            moving |= selfLoop ? 0 : bit;
+            lone |= starter.lone() ? bit : 0;
             contested |= starter.situations().contested() ? bit : 0;
             Permit.of(net.transition(starter.transition()), layout).forEach((part, permit) -> {
                 List<State> states = layout.parts().get(part).states();

@@ -1,5 +1,7 @@
 package org.reachline.encoding.part;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -7,7 +9,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.reachline.encoding.kernel.Block;
@@ -27,23 +28,24 @@ final class Situations {
     private final long count;
 
     Situations(Net net, PartLayout layout, int starter) {
-        SortedMap<Integer, List<ToIntFunction<State>>> features = new TreeMap<>();
+        ListMultimap<Integer, ToIntFunction<State>> features = ArrayListMultimap.create();
         BitSet cascade = net.cascade(starter);
-        cascade.stream()
-                .filter(index -> index != starter)
-                .forEach(index -> Permit.of(net.transition(index), layout)
-                        .forEach((part, permit) -> features.computeIfAbsent(part, _ -> new ArrayList<>())
-                                .add(state -> permit.isGranted(state) ? 1 : 0)));
+        for (int forced : cascade.stream().filter(index -> index != starter).toArray()) {
+            Permit.of(net.transition(forced), layout)
+                    .forEach((part, permit) -> features.put(part, state -> permit.isGranted(state) ? 1 : 0));
+        }
         Map<Integer, Long> demands = contestedDemands(net, layout, cascade);
-        demands.forEach((place, demand) -> features.computeIfAbsent(layout.partOf(place), _ -> new ArrayList<>())
-                .add(state -> (int) Math.min(state.marking()[layout.local(place)], demand)));
+        demands.forEach((place, demand) -> {
+            int local = layout.local(place);
+            features.put(layout.partOf(place), state -> (int) Math.min(state.marking()[local], demand));
+        });
         contested = !demands.isEmpty();
         List<ChunkTable.Term> terms = new ArrayList<>();
         long product = 1;
-        for (Map.Entry<Integer, List<ToIntFunction<State>>> entry : features.entrySet()) {
-            int[] classes = classify(layout.parts().get(entry.getKey()).states(), entry.getValue());
+        for (int part : features.keySet()) {
+            int[] classes = classify(layout.parts().get(part).states(), features.get(part));
             long radix = product;
-            terms.add(layout.term(entry.getKey(), 0, state -> classes[state] * radix));
+            terms.add(layout.term(part, 0, state -> classes[state] * radix));
             product = LongMath.saturatedMultiply(product, Ints.max(classes) + 1);
         }
         tables = ChunkTable.ofSummands(terms);

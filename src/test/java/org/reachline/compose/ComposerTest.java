@@ -67,6 +67,23 @@ class ComposerTest {
     }
 
     @Test
+    void ignoresTransitionsThatLackOneOfTheirEvents() {
+        StringBuilder gates = new StringBuilder("module Gates { input event all ");
+        StringBuilder source =
+                new StringBuilder("module Source { output event all = go place p = 1, never transition go : p ->\n");
+        StringBuilder wiring =
+                new StringBuilder("configuration C { instance g : Gates instance s : Source connect s.all -> g.all\n");
+        for (int gate = 0; gate < 40; gate++) {
+            gates.append("input event e%1$d place shut%1$d = 1 transition open%1$d : shut%1$d -> on all and e%1$d\n"
+                    .formatted(gate));
+            source.append("output event e%1$d = t%1$d transition t%1$d : never ->\n".formatted(gate));
+            wiring.append("connect s.e%1$d -> g.e%1$d\n".formatted(gate));
+        }
+        String text = gates + "}" + source + "}" + wiring + "}";
+        assertThat(compose(text).outcome().shares().getFirst().states()).isEqualTo(2);
+    }
+
+    @Test
     void splitsPlainModulesThatAreTooLargeIntoTheirPlaces() {
         Composition composition = compose("""
                 module Pool { place a = 200, b, c transition x : a -> b transition y : b -> c transition z : c -> a }

@@ -80,12 +80,18 @@ final class Wiring {
         Deque<Integer> open = new ArrayDeque<>(starters);
         while (!open.isEmpty()) {
             int transition = open.remove();
-            if (!cone.get(transition)) {
+            if (!cone.get(transition) && mayBeTriggered(transition(transition), cone)) {
                 cone.set(transition);
                 open.addAll(followers.get(transition));
             }
         }
         return cone;
+    }
+
+    private static boolean mayBeTriggered(Transition transition, BitSet cone) {
+        return !transition.needsAllTriggers()
+                || transition.triggers().stream()
+                        .allMatch(drivers -> drivers.stream().anyMatch(cone::get));
     }
 
     /** Returns the levels that these transitions change or test. */

@@ -68,13 +68,13 @@ class ComposerTest {
 
     @Test
     void ignoresTransitionsThatLackOneOfTheirEvents() {
-        StringBuilder gates = new StringBuilder("module Gates { input event all ");
+        StringBuilder gates = new StringBuilder("module Gates { input event start ");
         StringBuilder source =
-                new StringBuilder("module Source { output event all = go place p = 1, never transition go : p ->\n");
-        StringBuilder wiring =
-                new StringBuilder("configuration C { instance g : Gates instance s : Source connect s.all -> g.all\n");
+                new StringBuilder("module Source { output event start = go place p = 1, never transition go : p ->\n");
+        StringBuilder wiring = new StringBuilder(
+                "configuration C { instance g : Gates instance s : Source connect s.start -> g.start\n");
         for (int gate = 0; gate < 40; gate++) {
-            gates.append("input event e%1$d place shut%1$d = 1 transition open%1$d : shut%1$d -> on all and e%1$d\n"
+            gates.append("input event e%1$d place shut%1$d = 1 transition open%1$d : shut%1$d -> on start and e%1$d\n"
                     .formatted(gate));
             source.append("output event e%1$d = t%1$d transition t%1$d : never ->\n".formatted(gate));
             wiring.append("connect s.e%1$d -> g.e%1$d\n".formatted(gate));

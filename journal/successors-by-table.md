@@ -36,4 +36,5 @@ windows). 256 was kept, since late rounds of waiting have few states left.
 | A net of 45,000 transitions on one place | 52 s to prepare | 1.6 s | compare kinds of use, not pairs of transitions |
 | A timed Kanban in one module | 2.5 s to prepare | 0.09 s | do not list the space of a whole configuration |
 
-The timed Kanban still runs on the general kernel, at 550 ns a state.
+The first and last "after" times are from a JVM that had already run another model; a fresh one adds some tenths of a
+second. The timed Kanban still runs on the general kernel, at 550 ns a state.

@@ -27,6 +27,7 @@ import org.reachline.transport.Transport;
 public final class CatalogAdmin {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     /** Is more terms than the lost members can have gone through without the survivors. */
@@ -68,21 +69,22 @@ public final class CatalogAdmin {
 
     /**
      * Starts the catalog anew from the most complete copy that survives, on those of its members that answer and on the
-     * given further nodes. Refuses while it has a leader. Former members that return give up their copies.
+     * given further nodes. Refuses while a majority of the members counts. Former members that return set their copies
+     * aside.
      *
-     * @param mayStartEmpty allows an empty catalog although members that may hold a copy do not answer
+     * @param mayStartEmpty allows an empty catalog if no node that answers has a copy
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
-        Census census = Census.take(transport, knownAnd(additions));
+        Census census = settledCensus(knownAnd(additions));
         census.requireAnswers(additions);
-        if (census.leader().isPresent()) {
+        if (census.leader().isPresent() || census.majorityCounts()) {
             throw new IOException(
-                    "the catalog has a leader, so it needs no recovery; replace its dead members instead");
+                    "a majority of the catalog's members is alive, so it needs no recovery; replace its dead members instead");
         }
         Optional<Standing> best = census.mostComplete();
-        if (best.isEmpty() && !mayStartEmpty && !known.stream().allMatch(census::answers)) {
+        if (best.isEmpty() && !mayStartEmpty) {
             throw new IOException(
-                    "no node that answers has a copy of the catalog, and some members do not answer. Start them; or, if they are gone for good, give --start-empty, which loses all jobs and results");
+                    "no node that answers has a copy of the catalog. Start its members; or, if their disks are gone for good, give --start-empty, which loses all jobs and results");
         }
         List<Peer> former = best.map(
                         standing -> standing.group().with(standing.member()).members())
@@ -105,6 +107,19 @@ public final class CatalogAdmin {
                 Optional.of(changedAtMillis).filter(millis -> millis > 0).map(Instant::ofEpochMilli),
                 former.stream().filter(member -> !census.holdsCopy(member)).toList(),
                 successors.members());
+    }
+
+    /** Gives a majority that has only just started the time to count again by itself. */
+    private Census settledCensus(List<Peer> nodes) throws InterruptedException {
+        Stopwatch time = Stopwatch.createStarted();
+        Census census = Census.take(transport, nodes);
+        while (census.majorityAnswers()
+                && !census.majorityCounts()
+                && time.elapsed().compareTo(ADMISSION_TIMEOUT) < 0) {
+            Thread.sleep(PAUSE);
+            census = Census.take(transport, nodes);
+        }
+        return census;
     }
 
     private long restart(Peer source, Group successors) throws IOException, InterruptedException {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
@@ -55,6 +56,16 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
                 .max(Comparator.comparingLong(Standing::term));
     }
 
+    boolean majorityAnswers() {
+        return isMajority(this::answers);
+    }
+
+    /** Tells whether enough members may vote to elect a leader without help. */
+    boolean majorityCounts() {
+        return isMajority(
+                member -> standings().anyMatch(standing -> standing.member().equals(member) && standing.admitted()));
+    }
+
     long lastTerm() {
         return standings().mapToLong(Standing::term).max().orElse(0);
     }
@@ -65,6 +76,11 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
 
     boolean holdsCopy(Peer node) {
         return holders().anyMatch(standing -> standing.member().name().equals(node.name()));
+    }
+
+    private boolean isMajority(Predicate<Peer> wanted) {
+        List<Peer> members = mostComplete().map(best -> best.group().members()).orElse(List.of());
+        return members.stream().filter(wanted).count() > members.size() / 2;
     }
 
     private Stream<Standing> holders() {

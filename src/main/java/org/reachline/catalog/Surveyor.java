@@ -63,18 +63,24 @@ final class Surveyor {
                 replica.standing(), answers.values().stream().distinct().toList());
         heardOf = survey.group().members();
         sinceSurvey.reset().start();
-        if (!replica.hasCaughtUp()) {
+        if (replica.hasLostWrites()) {
+            report(
+                    "This catalog member has the only copy, and its log has lost acknowledged writes. It waits for 'catalog recover'");
+        } else if (!replica.hasCaughtUp()) {
             admission.apply(survey).ifPresentOrElse(replica.guard()::admit, () -> reportWait(survey));
         }
         return Optional.of(survey);
     }
 
     private void reportWait(Survey survey) {
+        report("This catalog member has restarted, and waits for a leader or for all members. No answer from: "
+                + survey.silent());
+    }
+
+    private void report(String obstacle) {
         if (sinceReport.elapsed().compareTo(REPORT_EVERY) >= 0) {
             sinceReport.reset().start();
-            LOG.warn(
-                    "This catalog member has restarted, and waits for a leader or for all members. No answer from: {}",
-                    survey.silent());
+            LOG.warn(obstacle);
         }
     }
 }

@@ -75,6 +75,7 @@ final class CatalogCommand {
         change(connection, admin -> {
             Recovery recovery = admin.recover(nodes, startEmpty);
             describe(recovery);
+            out().println("Each former member moves its old copy to DATA/catalog/set-aside.");
             return recovery.members();
         });
     }
@@ -101,12 +102,8 @@ final class CatalogCommand {
                 .orElse("at any time");
         out().println("Kept the copy of "
                 + Printable.lines(recovery.source().get().name()) + ".");
-        if (recovery.unheard().isEmpty()) {
-            out().println("Every member showed its copy, so nothing that they still held is lost.");
-        } else {
-            out().println("May be lost: jobs and results acknowledged " + since + " that only "
-                    + names(recovery.unheard()) + " held.");
-        }
+        String holders = recovery.unheard().isEmpty() ? "a damaged or restored disk" : names(recovery.unheard());
+        out().println("May be lost: jobs and results acknowledged " + since + " that only " + holders + " held.");
     }
 
     private static Peer runningNode(Connection connection, String name) throws IOException {

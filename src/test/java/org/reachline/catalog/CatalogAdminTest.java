@@ -6,11 +6,14 @@ import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.transport.Peer;
 
 class CatalogAdminTest {
@@ -119,13 +122,42 @@ class CatalogAdminTest {
     }
 
     @Test
+    void membersThatHaveOnlyJustStartedAreNotRecovered() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            group.start(group.names);
+            group.names.forEach(name -> await(() -> group.standing(name)));
+            assertThatThrownBy(() -> group.admin().recover(List.of(), true)).hasMessageContaining("needs no recovery");
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aCopyThatWasSupersededTwiceCanBePutBack() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.stop("a");
+            CatalogFolder folder = new CatalogFolder(group.folder("a"));
+            Path original = folder.current().orElseThrow().folder();
+            folder.join(new Group(folder.generation() + 1, group.peers()));
+            folder.setAside();
+
+            Files.move(folder.asideFolder().resolve("1").resolve(original.getFileName()), original);
+            group.start("a");
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
     void recoveryWithoutAnyCopySaysSoAndStartsEmpty() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "lost");
             group.stop("a");
             group.wipe("a");
             group.start("a");
-            assertThat(group.admin().recover(List.of(), false).source()).isEmpty();
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("--start-empty");
+            assertThat(group.admin().recover(List.of(), true).source()).isEmpty();
             assertThat(group.get("job")).isEqualTo("absent");
         }
     }

@@ -1,9 +1,11 @@
 package org.reachline.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
 
 class DiskFaultTest {
@@ -43,9 +46,10 @@ class DiskFaultTest {
         }
     }
 
-    @Test
-    void aTornLastEntryOnEveryMemberLosesNothing() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aTornLastEntryOnEveryMemberLosesNothing(int members) throws IOException {
+        try (TestGroup group = new TestGroup(root, members)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
@@ -124,6 +128,26 @@ class DiskFaultTest {
             group.start("a");
             awaitTrue(() -> !group.member("a").isMember());
             assertThat(group.leads()).isEmpty();
+        }
+    }
+
+    @Test
+    void theOnlyMemberWaitsForTheOperatorAfterLosingTheEndOfItsLog() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("early", "kept");
+            group.put("late", "damaged");
+            group.stop("a");
+            Path log = file(group, "a", "/log_inprogress");
+            TestGroup.flipByte(log, Bytes.indexOf(Files.readAllBytes(log), "damaged".getBytes(UTF_8)));
+            group.start("a");
+            await(() -> group.standing("a").filter(Standing::leads));
+            group.stop("a");
+            group.start("a");
+            group.assertStalls();
+
+            assertThat(group.admin().recover(List.of(), false).lastChange()).isPresent();
+            assertThat(group.get("early")).isEqualTo("kept");
+            assertThat(group.get("late")).isEqualTo("absent");
         }
     }
 

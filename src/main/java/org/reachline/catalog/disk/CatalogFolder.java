@@ -13,15 +13,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
 
 /**
- * A node's folder for the catalog: a {@link Copy} under the number of its generation, and the last copy that was set
- * aside. A crash at any point leaves the old copy or the new one. For one thread at a time.
+ * A node's folder for the catalog: a {@link Copy} under the number of its generation, and the latest copies that were
+ * set aside, each in a folder with a rising number. A crash at any point leaves the old copy or the new one. For one thread at a time.
  */
 public record CatalogFolder(Path folder) {
+    private static final int MOST_SET_ASIDE = 20;
+
     /** Returns the copy of the latest generation, if this node has one. */
     public Optional<Copy> current() throws IOException {
         return copies().stream().findFirst();
@@ -73,24 +76,31 @@ public record CatalogFolder(Path folder) {
     /** Goes from the earliest, so that a crash brings no earlier generation back. */
     private void setAside(List<Copy> copies) throws IOException {
         for (Copy copy : copies.reversed()) {
-            delete(asideFolder());
-            Files.move(copy.folder(), asideFolder(), StandardCopyOption.ATOMIC_MOVE);
+            long number = numbersIn(asideFolder()).findFirst().orElse(0L) + 1;
+            Path shelf = Files.createDirectories(asideFolder().resolve(Long.toString(number)));
+            DurableFiles.sync(asideFolder());
+            Files.move(copy.folder(), shelf.resolve(copy.folder().getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(shelf);
             DurableFiles.sync(folder);
+            delete(asideFolder().resolve(Long.toString(number - MOST_SET_ASIDE)));
         }
     }
 
     /** Lists the copies from the latest generation. */
     private List<Copy> copies() throws IOException {
-        if (!Files.isDirectory(folder)) {
-            return List.of();
-        }
-        return MoreFiles.listFiles(folder).stream()
-                .map(path -> Longs.tryParse(path.getFileName().toString()))
-                .filter(Objects::nonNull)
-                .sorted(Comparator.reverseOrder())
+        return numbersIn(folder)
                 .map(generation -> new Copy(folder.resolve(generation.toString())))
                 .filter(Copy::exists)
                 .toList();
+    }
+
+    /** Lists the names that are numbers, from the highest. */
+    private static Stream<Long> numbersIn(Path parent) throws IOException {
+        List<Path> entries = Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.of();
+        return entries.stream()
+                .map(path -> Longs.tryParse(path.getFileName().toString()))
+                .filter(Objects::nonNull)
+                .sorted(Comparator.reverseOrder());
     }
 
     private static void delete(Path tree) throws IOException {

@@ -22,6 +22,10 @@ public record Copy(Path folder) {
         return folder.resolve("log");
     }
 
+    public Watermark readWatermark() throws IOException {
+        return new Watermark(folder);
+    }
+
     public Group readGroup() throws IOException {
         return ChecksummedFile.read(groupFile(), body -> Cbor.read(body.readAllBytes(), Group.class));
     }

@@ -41,7 +41,11 @@ final class RaftServers {
         }
         RaftGroupId groupId = RaftTypes.groupId(group.generation());
         Path files = files(copy, group);
-        MetaFiles.renew(files, LogFiles.inspect(files, machine.snapshotPosition()));
+        Position end = LogFiles.inspect(files, machine.snapshotPosition());
+        if (group.members().size() == 1) {
+            copy.readWatermark().compare(end.index(), files);
+        }
+        MetaFiles.renew(files, end);
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.name()))
                 .setGroup(RaftGroup.valueOf(groupId, RaftTypes.peers(group.with(self))))

@@ -21,6 +21,7 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.disk.Watermark;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Group;
@@ -41,6 +42,7 @@ public final class Replica implements AutoCloseable {
     private final Guard guard = new Guard();
     private final TableMachine machine;
     private final RaftServer.Division division;
+    private final Watermark watermark;
     private final RaftLinks links;
     private final RaftGate gate;
     private final RaftClient client;
@@ -58,6 +60,7 @@ public final class Replica implements AutoCloseable {
         self = transport.self();
         generation = group.generation();
         machine = new TableMachine(copy, group);
+        watermark = copy.readWatermark();
         links = new RaftLinks(transport, guard, this, machine);
         RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(generation));
@@ -87,6 +90,11 @@ public final class Replica implements AutoCloseable {
         } catch (IllegalStateException logHasJustClosed) {
             return false;
         }
+    }
+
+    /** Tells whether this is the only copy, and has lost entries that it acknowledged. */
+    public boolean hasLostWrites() {
+        return watermark.showsLoss();
     }
 
     /** Returns why this run cannot go on. */
@@ -142,6 +150,9 @@ public final class Replica implements AutoCloseable {
     /** Blocks until {@link Changes} are durable on a majority and applied here. For one thread in each term. */
     public void write(long term, byte[] changes) throws IOException {
         client.write(term, changes);
+        if (group().members().size() == 1) {
+            watermark.raise(table().position().index());
+        }
     }
 
     /** Makes sure that this member no longer leads in a term. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ public final class DurableFiles {
 
     private DurableFiles() {}
 
-    /** Produces a file's bytes. */
+    /** Produces a file's bytes, and leaves the stream open. */
     public interface Content {
         void writeTo(OutputStream output) throws IOException;
     }
@@ -34,10 +35,10 @@ public final class DurableFiles {
         createFolders(folder);
         Path partial = Files.createTempFile(folder, null, PARTIAL_SUFFIX);
         try {
-            try (OutputStream output = Files.newOutputStream(partial)) {
-                content.writeTo(output);
+            try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+                content.writeTo(Channels.newOutputStream(channel));
+                channel.force(true);
             }
-            sync(partial);
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(partial);
@@ -54,7 +55,7 @@ public final class DurableFiles {
         }
     }
 
-    /** Syncs a file, or the names in a folder. */
+    /** Syncs a file, or the names in a folder. It relies on POSIX's fsync, which covers what other channels wrote. */
     public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);

@@ -43,6 +43,7 @@ class DiskFaultTest {
             for (String name : List.of("a", "b")) {
                 assertThat(new CatalogFolder(group.folder(name)).asideFolder()).isNotEmptyDirectory();
             }
+            assertThat(file(group, "d", "/raft-meta")).content().doesNotContain("garbage");
         }
     }
 
@@ -170,6 +171,12 @@ class DiskFaultTest {
             assertThat(TestGroup.succeeds(lead.write(Map.of("job", new byte[0]), Set.of())))
                     .isFalse();
             group.put("job", "second");
+            assertThat(group.get("large")).isNotEqualTo("absent");
+            // Only the member that could not write keeps its disk, which must hold all that was acknowledged.
+            group.stop(group.names);
+            group.wipe(group.except(full).getFirst());
+            group.start(group.names);
+            assertThat(group.get("job")).isEqualTo("second");
             assertThat(group.get("large")).isNotEqualTo("absent");
         }
     }

@@ -10,6 +10,7 @@ import org.reachline.space.SpaceLimitException;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
+import org.reachline.task.TimeScale;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
 

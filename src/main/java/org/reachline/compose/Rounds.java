@@ -117,7 +117,7 @@ final class Rounds implements AutoCloseable {
     private static void delayFirst(Deque<Move> moves) {
         if (!moves.isEmpty()) {
             Move first = moves.removeFirst();
-            moves.addFirst(Moves.withDelay(first, first.delay() + 1));
+            moves.addFirst(first.withDelay(first.delay() + 1));
         }
     }
 }

@@ -10,9 +10,11 @@ import org.reachline.encoding.probe.Probe;
 import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
+import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.store.Store;
 import org.reachline.task.Task;
+import org.reachline.task.TimeScale;
 
 /**
  * Makes the packed state graph of one task. Thread-safe.
@@ -33,6 +35,7 @@ public final class PackedGraphs implements StateGraphs {
     /** A census keeps its states, so its work bounds its memory. */
     private static final long MAX_CENSUS_WORK = 5_000_000;
 
+    private final Model model;
     private final TimeScale scale;
     private final Nets nets;
     private final FieldGraphs fields;
@@ -44,8 +47,9 @@ public final class PackedGraphs implements StateGraphs {
     private record Tabled(int[][] widths, Optional<PartGraphs.Found> found) {}
 
     public PackedGraphs(Task task, Store store) {
-        scale = new TimeScale(task);
-        nets = new Nets(scale.coarseTask());
+        model = task.model();
+        scale = TimeScale.of(model);
+        nets = new Nets(scale.shrink(task));
         fields = new FieldGraphs(nets);
         parts = new PartGraphs(nets, store);
     }
@@ -73,7 +77,7 @@ public final class PackedGraphs implements StateGraphs {
     public byte[] widen(byte[] bytes, State source) {
         Encoding encoding = Encoding.read(bytes);
         Probe probe = new Probe(nets);
-        List<State> starts = List.of(scale.coarse(source));
+        List<State> starts = List.of(scale.shrink(source));
         probe.exhaust(starts, MAX_CENSUS_WORK);
         roamFar(probe, starts);
         return new Encoding(encoding.kind(), encoding.widenings() + 1, Widths.widen(encoding, probe)).toBytes();
@@ -83,12 +87,12 @@ public final class PackedGraphs implements StateGraphs {
     public StateGraph open(byte[] bytes) {
         Encoding encoding = Encoding.read(bytes);
         int[][] widths = encoding.widths();
-        return scale.fine(
-                switch (encoding.kind()) {
-                    case SIMPLE_FIELDS -> fields.simple(widths);
-                    case COMPACT_FIELDS -> fields.compact(widths);
-                    case PARTS -> tables(widths).map(PartGraphs.Found::graph).orElseGet(() -> fields.compact(widths));
-                });
+        StateGraph shrunk = switch (encoding.kind()) {
+            case SIMPLE_FIELDS -> fields.simple(widths);
+            case COMPACT_FIELDS -> fields.compact(widths);
+            case PARTS -> tables(widths).map(PartGraphs.Found::graph).orElseGet(() -> fields.compact(widths));
+        };
+        return scale.unit() == 1 ? shrunk : new TranslatedGraph(shrunk, state -> scale.stretch(state, model));
     }
 
     private static void roamFar(Probe probe, List<State> starts) {

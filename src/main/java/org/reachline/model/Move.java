@@ -8,6 +8,14 @@ import java.util.List;
 public sealed interface Move {
     long delay();
 
+    /** Returns the same step or switch after another wait. */
+    default Move withDelay(long delay) {
+        return switch (this) {
+            case Fire fire -> new Fire(delay, fire.transitions());
+            case Reconfigure change -> new Reconfigure(delay, change.switchIndex());
+        };
+    }
+
     /** Fires a step; its transitions' indexes ascend. */
     record Fire(long delay, List<Integer> transitions) implements Move {}
 

@@ -10,9 +10,9 @@ import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
-import org.reachline.task.Witness;
 import org.reachline.testing.Draft;
 import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 
@@ -36,13 +36,7 @@ final class CanonicalTaskTest {
 
             Outcome restored = canonical.restore(PlainExplorer.explore(decoded));
 
-            Outcome expected = PlainExplorer.explore(task);
-            assertThat(restored.shares()).as("seed %s", seed).isEqualTo(expected.shares());
-            assertThat(restored.witnesses())
-                    .allMatch(witness -> PlainExplorer.confirms(task.model(), witness))
-                    .extracting(Witness::goal)
-                    .containsExactlyInAnyOrderElementsOf(
-                            expected.witnesses().stream().map(Witness::goal).toList());
+            Outcomes.assertAgree(task, PlainExplorer.explore(task), restored, "seed " + seed);
             assertThat(CanonicalTask.of(decoded).bytes()).isEqualTo(canonical.bytes());
         }
     }

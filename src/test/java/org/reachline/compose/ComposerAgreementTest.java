@@ -1,13 +1,9 @@
 package org.reachline.compose;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -20,10 +16,12 @@ import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.task.TimeScale;
 import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
+import org.reachline.testing.ScaledModels;
 
 /** Set {@code -Dreachline.seeds=10000} for a long run. */
 class ComposerAgreementTest {
@@ -56,17 +54,14 @@ class ComposerAgreementTest {
     void answersTasksWhoseTimersShareAFactor() {
         long scaled = LongStream.range(0, SEEDS)
                 .parallel()
-                .filter(seed -> {
-                    Task task = Task.of(
-                            Models.parse(tripled(RandomModels.draft(seed).text())));
-                    boolean small = PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT)
-                            .isPresent();
-                    if (small) {
-                        assertAgrees(task, "seed " + seed);
-                    }
-                    return small && TimeScale.of(task.model()).unit() > 1;
+                .map(seed -> {
+                    List<Task> tasks = ScaledModels.tasks(seed);
+                    tasks.forEach(task -> assertAgrees(task, "seed " + seed));
+                    return tasks.stream()
+                            .filter(task -> TimeScale.of(task.model()).unit() > 1)
+                            .count();
                 })
-                .count();
+                .sum();
         assertThat(scaled).isGreaterThan(SEEDS / 25);
     }
 
@@ -112,26 +107,8 @@ class ComposerAgreementTest {
                 composer.compose(task, Budget.UNLIMITED).outcome(),
                 strained.compose(task, Budget.UNLIMITED).outcome(),
                 new Attempt(workshop, _ -> {}).run(task, true, (_, _, _) -> {}))) {
-            assertThat(actual.shares()).as(description).isEqualTo(expected.shares());
-            assertThat(actual.witnesses().stream().map(Witness::goal))
-                    .as(description)
-                    .containsExactlyInAnyOrderElementsOf(
-                            expected.witnesses().stream().map(Witness::goal).toList());
-            assertThat(actual.witnesses())
-                    .as(description)
-                    .allMatch(witness ->
-                            task.entries().contains(witness.entry()) && PlainExplorer.confirms(task.model(), witness));
+            Outcomes.assertAgree(task, expected, actual, description);
         }
-    }
-
-    /** Multiplies every bound by three; one that is a parameter becomes 3. */
-    private static String tripled(String text) {
-        UnaryOperator<String> triple =
-                bound -> bound.equals("inf") ? bound : String.valueOf(3 * requireNonNullElse(Ints.tryParse(bound), 1));
-        return Pattern.compile("\\[(\\w+), (\\w+)]")
-                .matcher(text)
-                .replaceAll(interval ->
-                        "[" + triple.apply(interval.group(1)) + ", " + triple.apply(interval.group(2)) + "]");
     }
 
     private static String plainNet(SplittableRandom random) {

@@ -15,6 +15,7 @@ import org.reachline.store.Store;
 import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
+import org.reachline.testing.ScaledModels;
 
 /** Every way to pack a task must agree with the plain interpreter, in whatever order states are expanded. */
 class RandomTasksTest {
@@ -26,6 +27,17 @@ class RandomTasksTest {
             Task task = RandomModels.task(seed);
             PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
             GraphSearch.run(task, graphs, graphs.chooseEncoding()).assertAgreesWithInterpreter(task, "seed " + seed);
+        }
+    }
+
+    @Test
+    void tasksInACoarserUnitOfTimeAgree() {
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            for (Task task : ScaledModels.tasks(seed)) {
+                PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
+                GraphSearch.run(task, graphs, graphs.chooseEncoding())
+                        .assertAgreesWithInterpreter(task, "seed " + seed);
+            }
         }
     }
 

@@ -12,11 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.explore.Exploration;
-import org.reachline.explore.Outcomes;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
+import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomModels;
 
 class LocalExplorerTest {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.explore.Outcomes;
+import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomModels;
 
 /** {@code -Dsimulation.first=SEED -Dsimulation.seeds=N} replays a failure, or tries more seeds. */

@@ -1,24 +1,29 @@
-package org.reachline.explore;
+package org.reachline.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
-import org.reachline.testing.PlainExplorer;
 
-/** Compares the engine's answers with the plain interpreter's. */
+/** Compares an engine's answers with the plain interpreter's. */
 public final class Outcomes {
     private Outcomes() {}
 
     public static void assertRight(Task task, Outcome outcome) {
-        Outcome expected = PlainExplorer.explore(task);
-        assertThat(outcome.complete()).isTrue();
-        assertThat(outcome.shares()).isEqualTo(expected.shares());
+        assertAgree(task, PlainExplorer.explore(task), outcome, "the outcome");
+    }
+
+    /** Asserts equal counts and goals, and that every witness of the outcome replays from an entry of the task. */
+    public static void assertAgree(Task task, Outcome expected, Outcome outcome, String description) {
+        assertThat(outcome.complete()).as(description).isTrue();
+        assertThat(outcome.shares()).as(description).isEqualTo(expected.shares());
         assertThat(outcome.witnesses().stream().map(Witness::goal))
+                .as(description)
                 .containsExactlyInAnyOrderElementsOf(
                         expected.witnesses().stream().map(Witness::goal).toList());
         assertThat(outcome.witnesses())
+                .as(description)
                 .allMatch(witness ->
                         task.entries().contains(witness.entry()) && PlainExplorer.confirms(task.model(), witness));
     }

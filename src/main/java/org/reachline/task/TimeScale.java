@@ -1,21 +1,21 @@
-package org.reachline.compose;
+package org.reachline.task;
 
 import com.google.common.math.LongMath;
+import java.util.Arrays;
 import java.util.List;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
+import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
 
 /**
  * The longest unit in which a task can be timed. If every bound is a multiple of it and nothing can happen between its
  * multiples, as with timers given in milliseconds, then dividing all bounds by it changes only the delays.
  */
-record TimeScale(long unit) {
-    static TimeScale of(Model model) {
+public record TimeScale(long unit) {
+    public static TimeScale of(Model model) {
         long unit = 0;
         for (Configuration configuration : model.configurations()) {
             for (Transition transition : configuration.transitions()) {
@@ -31,7 +31,8 @@ record TimeScale(long unit) {
                 unit <= 1 || model.switches().stream().anyMatch(change -> keepsClock(model, change)) ? 1 : unit);
     }
 
-    Task shrink(Task task) {
+    /** Returns the task with its bounds in this unit. */
+    public Task shrink(Task task) {
         if (unit == 1) {
             return task;
         }
@@ -49,13 +50,28 @@ record TimeScale(long unit) {
     }
 
     /** Turns a witness of the shrunk task into one of the task. */
-    Witness stretch(Witness witness) {
+    public Witness stretch(Witness witness) {
         return new Witness(
                 witness.goal(),
                 witness.entry(),
                 witness.moves().stream()
-                        .map(move -> Moves.withDelay(move, move.delay() * unit))
+                        .map(move -> move.withDelay(move.delay() * unit))
                         .toList());
+    }
+
+    /** Turns a state of the task into one of the shrunk task. */
+    public State shrink(State state) {
+        long[] clocks = Arrays.stream(state.clocks())
+                .map(clock -> Math.ceilDiv(clock, unit))
+                .toArray();
+        return new State(state.configuration(), state.marking(), clocks);
+    }
+
+    /** Turns a state of the shrunk task into one of the task, whose model this is. */
+    public State stretch(State state, Model model) {
+        long[] clocks = model.configurations().get(state.configuration()).clockStops();
+        Arrays.setAll(clocks, place -> Math.min(state.clocks()[place] * unit, clocks[place]));
+        return new State(state.configuration(), state.marking(), clocks);
     }
 
     private Transition shrink(Transition transition) {

@@ -16,7 +16,7 @@ import org.reachline.canonical.NumberWriter;
  */
 record Encoding(Kind kind, int widenings, int[][] widths) {
     /** Must be raised by any change that packs a task otherwise: to fields, ranks, hints or the numbering of spaces. */
-    private static final int VERSION = 1;
+    static final int VERSION = 1;
 
     /** The ways to pack a task. */
     enum Kind {

@@ -16,6 +16,9 @@ public interface StateGraphs {
      */
     byte[] widen(byte[] encoding, State source);
 
-    /** Returns the graph under an encoding. Equal tasks and encodings pack states alike in every process. */
+    /**
+     * Returns the graph under an encoding. Equal tasks and encodings pack states alike in every process. Throws {@link
+     * IllegalArgumentException} for an encoding of another version.
+     */
     StateGraph open(byte[] encoding);
 }

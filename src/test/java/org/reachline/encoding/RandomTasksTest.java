@@ -89,7 +89,7 @@ class RandomTasksTest {
     }
 
     /** Returns widths that fit every reachable state, with some bits to spare. */
-    private static int[][] widths(Task task, int spareBits) {
+    static int[][] widths(Task task, int spareBits) {
         Nets nets = new Nets(task);
         Probe probe = new Probe(nets);
         probe.exhaust(task.entries().stream().map(nets::declared).toList(), Long.MAX_VALUE / 2);

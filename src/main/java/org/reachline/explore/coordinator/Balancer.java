@@ -19,7 +19,6 @@ import org.reachline.explore.table.Shape;
  * state again, so it is chosen only once the old one has wasted as much. Used by the coordinator's thread.
  */
 final class Balancer {
-    private static final int EQUAL_WEIGHT = 1000;
     private static final int SAMPLE_STATES = 1 << 14;
     private static final int NETWORK_WIDTH_FACTOR = 8;
     private static final int CLASSES_PER_OWNER = 2000;
@@ -28,8 +27,8 @@ final class Balancer {
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
     private static final int WORTHWHILE_BITS = 3;
     private static final double MAX_SKEW = 1.2;
-    private static final double MAX_SLOWNESS = 1.4;
-    private static final int SLOWNESS_PATIENCE = 30;
+    private static final double MAX_SLOWNESS = 1.7;
+    private static final long LEAST_TIMING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Group group;
     private final Shape shape;
@@ -39,6 +38,8 @@ final class Balancer {
     private int leastOwnerBits = 1;
     private long narrowSinceNanos;
     private long surveyedStates;
+    private long widestFrontier;
+    private long timingNanos = LEAST_TIMING_NANOS;
     private long patienceNanos = MIN_WASTE_NANOS;
 
     /** The first layout has this epoch, and uses every worker if {@code spread} is set or the checkpoint is large. */
@@ -92,6 +93,7 @@ final class Balancer {
     /** Takes on a better layout if a survey shows one, and returns whether it did. */
     boolean reconsider(Counts counts, List<Note.Load> loads, long nowNanos) {
         surveyedStates = counts.visited();
+        widestFrontier = Math.max(widestFrontier, counts.frontier());
         if (layout.owners() == 1) {
             return change(ownerBits(loads), equalWeights(group.workers()));
         }
@@ -99,23 +101,35 @@ final class Balancer {
             patienceNanos *= 2;
             return change(shape.stateBits(), equalWeights(1));
         }
-        long meanNanos = counts.busyNanos() / layout.owners();
-        // While all are busy, or early on, skew only shows which workers have run ahead.
-        if (layout.ownerBits() < shape.stateBits()
-                && counts.busiestNanos() > MAX_SKEW * meanNanos
-                && skew(counts, loads) > MAX_SKEW
-                && counts.visited() > 2 * EARLY_STATES_PER_OWNER * layout.owners()) {
+        return spreadHotStates(counts, loads) || relieveSlowOwners(counts, loads) || keepMoreAtHome(counts, loads);
+    }
 
-            leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
-            return change(ownerBits(loads), layout.weights());
+    /** While all are busy, or early on, skew only shows which workers have run ahead. */
+    private boolean spreadHotStates(Counts counts, List<Note.Load> loads) {
+        boolean othersWait = counts.busiestNanos() > MAX_SKEW * counts.busyNanos() / layout.owners();
+        boolean early = counts.visited() <= 2 * EARLY_STATES_PER_OWNER * layout.owners();
+        if (layout.ownerBits() == shape.stateBits() || early || !othersWait || skew(counts, loads) <= MAX_SKEW) {
+            return false;
         }
+        leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
+        return change(ownerBits(loads), layout.weights());
+    }
 
-        long restoreNanos = counts.visited() / layout.owners() * RESTORE_NANOS_PER_STATE;
-        if (counts.busiestNanos() > MAX_SLOWNESS * meanNanos
-                && counts.busiestNanos() - meanNanos > SLOWNESS_PATIENCE * patienceNanos + restoreNanos) {
-            patienceNanos *= 2;
-            return change(layout.ownerBits(), weightsBySpeed(loads, meanNanos));
+    /** A new layout pays only if most of the work is still to come, which a growing frontier suggests. */
+    private boolean relieveSlowOwners(Counts counts, List<Note.Load> loads) {
+        if (group.nodes() == 1 || counts.busiestNanos() < timingNanos || counts.frontier() < widestFrontier) {
+            return false;
         }
+        Speeds speeds = new Speeds(loads, layout.owners());
+        int[] weights = speeds.fairWeights();
+        if (speeds.nanosPerState(layout.weights()) <= MAX_SLOWNESS * speeds.nanosPerState(weights)) {
+            return false;
+        }
+        timingNanos *= 4;
+        return change(layout.ownerBits(), weights);
+    }
+
+    private boolean keepMoreAtHome(Counts counts, List<Note.Load> loads) {
         if (counts.visited() > EARLY_STATES_PER_OWNER * layout.owners()) {
             return false;
         }
@@ -130,7 +144,7 @@ final class Balancer {
     }
 
     private static int[] equalWeights(int owners) {
-        return IntStream.range(0, owners).map(_ -> EQUAL_WEIGHT).toArray();
+        return IntStream.range(0, owners).map(_ -> Speeds.FULL_WEIGHT).toArray();
     }
 
     /** Returns the states of the fullest owner, against what its weight gives it. */
@@ -141,15 +155,6 @@ final class Balancer {
                 .mapToDouble(load -> load.visited() / statesPerWeight / layout.weights()[load.worker()])
                 .max()
                 .orElse(1);
-    }
-
-    private int[] weightsBySpeed(List<Note.Load> loads, long meanNanos) {
-        int[] weights = layout.weights().clone();
-        for (Note.Load load : loads) {
-            long weight = weights[load.worker()] * meanNanos / Math.max(1, load.busyNanos());
-            weights[load.worker()] = Math.clamp(weight, EQUAL_WEIGHT / 8, EQUAL_WEIGHT * 5 / 4);
-        }
-        return weights;
     }
 
     /** Returns the fewest bits on which two sampled states agree so rarely that the owners' shares will be even. */

@@ -65,7 +65,7 @@ final class Checkpoints {
             return;
         }
         Runnable tryOlder = () -> {
-            LOG.warn("checkpoint {} is damaged or lost", pointer.file());
+            LOG.warn("checkpoint {} is damaged, lost, or of another version", pointer.file());
             usable.remove(pointer);
             findNewest(then);
         };
@@ -74,13 +74,22 @@ final class Checkpoints {
                         .read(pointer.file(), pointer.holders())
                         .thenApply(bytes -> Cbor.read(bytes, Manifest.class)),
                 manifest -> {
-                    if (manifest.segments().stream().anyMatch(segment -> lost.contains(segment.number()))) {
+                    if (!usable(manifest)) {
                         tryOlder.run();
                     } else {
                         then.accept(Optional.of(manifest));
                     }
                 },
                 _ -> tryOlder.run());
+    }
+
+    private boolean usable(Manifest manifest) {
+        try {
+            session.graph(manifest.encoding());
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+        return manifest.segments().stream().noneMatch(segment -> lost.contains(segment.number()));
     }
 
     void markLost(long segment) {

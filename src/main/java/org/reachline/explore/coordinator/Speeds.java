@@ -1,0 +1,37 @@
+package org.reachline.explore.coordinator;
+
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.reachline.explore.message.Note;
+
+/** How fast each owner takes in states, measured over the time that it was busy. */
+final class Speeds {
+    static final int FULL_WEIGHT = 1000;
+
+    private static final int LEAST_WEIGHT = FULL_WEIGHT / 8;
+
+    private final double[] statesPerNano;
+
+    Speeds(List<Note.Load> loads, int owners) {
+        statesPerNano = new double[owners];
+        loads.forEach(load -> statesPerNano[load.worker()] = (load.visited() + 1.0) / (load.busyNanos() + 1.0));
+    }
+
+    /** Returns the weights under which all would end together, but none above the median owner's. */
+    int[] fairWeights() {
+        double median = DoubleStream.of(statesPerNano).sorted().toArray()[statesPerNano.length / 2];
+        return DoubleStream.of(statesPerNano)
+                .mapToInt(speed -> Math.clamp(Math.round(FULL_WEIGHT * speed / median), LEAST_WEIGHT, FULL_WEIGHT))
+                .toArray();
+    }
+
+    /** Returns the time that the slowest owner would take for its part of one state, under these weights. */
+    double nanosPerState(int[] weights) {
+        double longest = IntStream.range(0, weights.length)
+                .mapToDouble(owner -> weights[owner] / statesPerNano[owner])
+                .max()
+                .orElseThrow();
+        return longest / IntStream.of(weights).sum();
+    }
+}

@@ -1,12 +1,33 @@
 package org.reachline.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A condition on the marking of one configuration. */
 public sealed interface Formula {
-    Formula TRUE = new And(List.of());
+    /** Returns the formula that holds in every marking. */
+    static Formula always() {
+ return new And(List.of());
+}
 
     boolean holds(int[] marking);
+
+    /** Returns the comparisons that this formula is made of, from left to right. */
+    default Stream<Comparison> comparisons() {
+        return switch (this) {
+            case Not not -> not.operand().comparisons();
+            case And and -> and.operands().stream().flatMap(Formula::comparisons);
+            case Or or -> or.operands().stream().flatMap(Formula::comparisons);
+            case Comparison comparison -> Stream.of(comparison);
+        };
+    }
+
+    /** Returns the places that this formula reads, each as often as it is named. */
+    default Stream<Integer> places() {
+        return comparisons()
+                .flatMap(comparison ->
+                        Stream.concat(comparison.left().places().stream(), comparison.right().places().stream()));
+    }
 
     /** Holds when its operand does not. */
     record Not(Formula operand) implements Formula {

@@ -2,7 +2,6 @@ package org.reachline.report;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -46,20 +45,10 @@ public final class Endings {
     }
 
     private static String tokens(Formula formula, Configuration configuration, State state) {
-        String tokens = places(formula)
+        String tokens = formula.places()
                 .distinct()
                 .map(place -> configuration.places().get(place).name() + " = " + state.marking()[place])
                 .collect(Collectors.joining(", "));
         return tokens.isEmpty() ? "" : " with " + tokens;
-    }
-
-    private static Stream<Integer> places(Formula formula) {
-        return switch (formula) {
-            case Formula.Not not -> places(not.operand());
-            case Formula.And and -> and.operands().stream().flatMap(Endings::places);
-            case Formula.Or or -> or.operands().stream().flatMap(Endings::places);
-            case Formula.Comparison comparison ->
-                Stream.concat(comparison.left().places().stream(), comparison.right().places().stream());
-        };
     }
 }

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
@@ -37,12 +36,12 @@ public final class FormulaFilters {
     }
 
     private Relation at(int level, Formula formula) {
-        if (formula.equals(Formula.TRUE)) {
+        if (formula.equals(Formula.always())) {
             return Relation.IDENTITY;
         }
         return filters.computeIfAbsent(new Rest(level, formula), _ -> {
             Level owner = levels.get(level);
-            Set<Integer> mentioned = places(formula).collect(Collectors.toSet());
+            Set<Integer> mentioned = formula.places().collect(Collectors.toSet());
             int[] locals = IntStream.range(0, owner.places().size())
                     .filter(local -> mentioned.contains(owner.places().get(local)))
                     .toArray();
@@ -63,32 +62,22 @@ public final class FormulaFilters {
         });
     }
 
-    private static Stream<Integer> places(Formula formula) {
-        return switch (formula) {
-            case Formula.Not not -> places(not.operand());
-            case Formula.And and -> and.operands().stream().flatMap(FormulaFilters::places);
-            case Formula.Or or -> or.operands().stream().flatMap(FormulaFilters::places);
-            case Formula.Comparison comparison ->
-                Stream.concat(comparison.left().places().stream(), comparison.right().places().stream());
-        };
-    }
-
     /** Replaces places by their tokens. A formula that mentions no other place becomes TRUE or FALSE. */
     private static Formula fill(Formula formula, Map<Integer, Integer> tokens) {
         return switch (formula) {
             case Formula.Not not -> {
                 Formula operand = fill(not.operand(), tokens);
                 yield operand.equals(FALSE)
-                        ? Formula.TRUE
-                        : operand.equals(Formula.TRUE) ? FALSE : new Formula.Not(operand);
+                        ? Formula.always()
+                        : operand.equals(Formula.always()) ? FALSE : new Formula.Not(operand);
             }
             case Formula.And and -> {
-                List<Formula> open = fillAll(and.operands(), tokens, Formula.TRUE);
+                List<Formula> open = fillAll(and.operands(), tokens, Formula.always());
                 yield open.contains(FALSE) ? FALSE : new Formula.And(open);
             }
             case Formula.Or or -> {
                 List<Formula> open = fillAll(or.operands(), tokens, FALSE);
-                yield open.contains(Formula.TRUE) ? Formula.TRUE : new Formula.Or(open);
+                yield open.contains(Formula.always()) ? Formula.always() : new Formula.Or(open);
             }
             case Formula.Comparison comparison -> fill(comparison, tokens);
         };
@@ -105,7 +94,7 @@ public final class FormulaFilters {
         Formula.Sum left = fill(comparison.left(), tokens);
         Formula.Sum right = fill(comparison.right(), tokens);
         if (left.places().isEmpty() && right.places().isEmpty()) {
-            return comparison.relation().holds(left.constant(), right.constant()) ? Formula.TRUE : FALSE;
+            return comparison.relation().holds(left.constant(), right.constant()) ? Formula.always() : FALSE;
         }
         return new Formula.Comparison(
                 new Formula.Sum(left.places(), left.constant() - right.constant()),

@@ -2,19 +2,18 @@ package org.reachline.encoding.part;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.encoding.hint.Ranking;
 import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Layout;
 import org.reachline.encoding.kernel.Slot;
-import org.reachline.encoding.step.Comparisons;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 
@@ -126,11 +125,7 @@ final class PartLayout implements Layout {
     /** Most invariants of a module speak of one part, and hold whatever is around it. */
     @Override
     public boolean alwaysHolds(Formula formula) {
-        Set<Integer> named = new HashSet<>();
-        Comparisons.forEach(formula, comparison -> {
-            comparison.left().places().forEach(place -> named.add(partOf(place)));
-            comparison.right().places().forEach(place -> named.add(partOf(place)));
-        });
+        Set<Integer> named = formula.places().map(this::partOf).collect(Collectors.toSet());
         if (named.size() != 1) {
             return false;
         }

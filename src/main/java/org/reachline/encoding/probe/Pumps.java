@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.reachline.encoding.step.Comparisons;
 import org.reachline.encoding.step.Net;
 import org.reachline.encoding.step.Nets;
 import org.reachline.encoding.step.Successors;
@@ -113,7 +112,7 @@ final class Pumps {
         }
         for (int index : nets.switchesFrom(configuration)) {
             if (nets.switchAt(index).target() != Switch.OUTSIDE) {
-                Comparisons.forEach(nets.switchAt(index).guard(), comparison -> {
+                nets.switchAt(index).guard().comparisons().forEach(comparison -> {
                     raise(limits, comparison.left(), comparison.right());
                     raise(limits, comparison.right(), comparison.left());
                 });

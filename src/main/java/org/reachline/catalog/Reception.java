@@ -3,14 +3,12 @@ package org.reachline.catalog;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.raft.Replica;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
 
 /** Answers the calls to a node's part of the catalog, one at a time and off the I/O thread. */
@@ -18,13 +16,7 @@ final class Reception implements AutoCloseable {
     private static final int MAX_WAITING_CALLS = 64;
 
     private final Keeper keeper;
-    private final ExecutorService thread = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_WAITING_CALLS),
-            Thread.ofPlatform().daemon().name("catalog-calls").factory());
+    private final ExecutorService thread = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
 
     Reception(Keeper keeper) {
         this.keeper = keeper;

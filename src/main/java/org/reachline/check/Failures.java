@@ -1,6 +1,6 @@
 package org.reachline.check;
 
-import java.util.concurrent.CompletionException;
+import org.reachline.concurrent.Completions;
 import org.reachline.task.NoVerdictException;
 import org.slf4j.LoggerFactory;
 
@@ -12,12 +12,9 @@ public final class Failures {
         return new NoVerdictException(NoVerdictException.Reason.CANCELLED, "cancelled");
     }
 
-    /** Returns what was really thrown, without the wrappers that futures add. */
+    /** Returns what was really thrown. A full heap counts as a lack of memory like any other. */
     public static Throwable cause(Throwable failure) {
-        Throwable cause = failure;
-        while (cause instanceof CompletionException && cause.getCause() != null) {
-            cause = cause.getCause();
-        }
+        Throwable cause = Completions.unwrap(failure);
         return cause instanceof OutOfMemoryError
                 ? new NoVerdictException(
                         NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + cause.getMessage())

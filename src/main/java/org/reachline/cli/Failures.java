@@ -8,12 +8,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.concurrent.Completions;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.report.Printable;
 import org.reachline.task.NoVerdictException;
@@ -81,9 +81,7 @@ final class Failures {
 
     /** Returns the exception that a future or a stream has wrapped. */
     private static Throwable unwrap(Throwable failure) {
-        boolean wraps = failure instanceof CompletionException
-                || failure instanceof ExecutionException
-                || failure instanceof UncheckedIOException;
-        return wraps && failure.getCause() != null ? unwrap(failure.getCause()) : failure;
+        Throwable cause = Completions.unwrap(failure);
+        return cause instanceof UncheckedIOException && cause.getCause() != null ? cause.getCause() : cause;
     }
 }

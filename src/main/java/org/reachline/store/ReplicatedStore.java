@@ -4,14 +4,13 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.StoreRequest.Reply;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
@@ -37,8 +36,8 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private final Homes homes;
 
     // Apart, so that reads do not queue behind syncs.
-    private final ThreadPoolExecutor readers = newDiskThreads("store-read-");
-    private final ThreadPoolExecutor writers = newDiskThreads("store-write-");
+    private final ExecutorService readers = ThreadPools.refusing("store-read-", DISK_THREADS, MAX_QUEUED_REQUESTS);
+    private final ExecutorService writers = ThreadPools.refusing("store-write-", DISK_THREADS, MAX_QUEUED_REQUESTS);
 
     private ReplicatedStore(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
         this.transport = transport;
@@ -142,17 +141,5 @@ public final class ReplicatedStore implements Store, AutoCloseable {
             case StoreRequest.Stage stage -> Reply.written(local.stage(stage.key(), stage.value(), stage.ticket()));
             case StoreRequest.Publish publish -> Reply.written(local.publish(publish.key(), publish.ticket()));
         };
-    }
-
-    private static ThreadPoolExecutor newDiskThreads(String name) {
-        ThreadPoolExecutor threads = new ThreadPoolExecutor(
-                DISK_THREADS,
-                DISK_THREADS,
-                10,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
-                Thread.ofPlatform().daemon().name(name, 0).factory());
-        threads.allowCoreThreadTimeOut(true);
-        return threads;
     }
 }

@@ -13,7 +13,6 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
 import org.reachline.cluster.JobService;
@@ -21,6 +20,7 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.concurrent.Completions;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
@@ -134,8 +134,7 @@ final class ApiRoutes {
     }
 
     private static void fail(Exception failure, Context context) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause = Completions.unwrap(failure);
         int status = switch (cause) {
             case HttpResponseException response -> response.getStatus();
             case IllegalArgumentException _ -> HttpStatus.BAD_REQUEST.getCode();

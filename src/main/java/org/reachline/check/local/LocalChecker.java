@@ -9,9 +9,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.check.CanonicalTasks;
 import org.reachline.check.Job;
@@ -20,6 +17,7 @@ import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
@@ -57,14 +55,7 @@ public final class LocalChecker implements AutoCloseable {
         runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
-        drivers = new ThreadPoolExecutor(
-                threads,
-                threads,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(), // holds at most one entry for each open job
-                Thread.ofPlatform().daemon().name("job-", 0).factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+        drivers = ThreadPools.queueing("job-", threads); // at most one task for each open job
     }
 
     /** Queues the model in a file. */

@@ -3,10 +3,9 @@ package org.reachline.check.plan;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Store;
 
 /**
@@ -19,18 +18,10 @@ final class WriteBehind implements AutoCloseable {
 
     private final Store store;
     private final Map<ByteBuffer, byte[]> pending = new ConcurrentHashMap<>();
-    private final ThreadPoolExecutor writers = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            10,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED),
-            Thread.ofPlatform().daemon().name("publish-", 0).factory(),
-            new ThreadPoolExecutor.CallerRunsPolicy());
+    private final ExecutorService writers = ThreadPools.slowingCallers("publish-", THREADS, MAX_QUEUED);
 
     WriteBehind(Store store) {
         this.store = store;
-        writers.allowCoreThreadTimeOut(true);
     }
 
     Optional<byte[]> get(byte[] key) {

@@ -2,9 +2,9 @@ package org.reachline.explore.group;
 
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import org.reachline.concurrent.Completions;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.message.Message;
 import org.reachline.task.NoVerdictException;
@@ -48,8 +48,7 @@ public abstract class Actor {
             if (error == null) {
                 onValue.accept(value);
             } else {
-                onError.accept(
-                        error instanceof CompletionException && error.getCause() != null ? error.getCause() : error);
+                onError.accept(Completions.unwrap(error));
             }
         }));
     }

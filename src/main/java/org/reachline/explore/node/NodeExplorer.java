@@ -4,11 +4,9 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -34,8 +32,8 @@ public final class NodeExplorer implements Explorer {
     private final RunFolders folders;
     private final MemoryPool memory;
     private final TaskSource tasks;
-    private final ExecutorService disk = pool("explore-disk-", DISK_THREADS);
-    private final ExecutorService syncs = pool("explore-sync-", SYNC_THREADS);
+    private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
+    private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
     private final Host host = new Host(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, TaskSource tasks) {
@@ -47,20 +45,6 @@ public final class NodeExplorer implements Explorer {
         transport.serve(
                 Topic.SEGMENTS,
                 payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), syncs));
-    }
-
-    /** Makes a pool that drops what it is given after closing: only workers that are about to stop still ask then. */
-    private static ExecutorService pool(String name, int threads) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name(name, 0).factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 
     @Override

@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 public sealed interface Formula {
     /** Returns the formula that holds in every marking. */
     static Formula always() {
- return new And(List.of());
-}
+        return new And(List.of());
+    }
 
     boolean holds(int[] marking);
 

@@ -34,6 +34,12 @@ public record Transition(
         public boolean hasDeadline() {
             return latest != INFINITY;
         }
+
+        /** Whether the place has enough tokens, and its clock lies in the window. */
+        public boolean isOpen(State state) {
+            long clock = state.clocks()[place];
+            return state.marking()[place] >= weight && clock >= earliest && clock <= latest;
+        }
     }
 
     /** An output arc. */

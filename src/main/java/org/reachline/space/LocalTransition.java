@@ -29,8 +29,7 @@ record LocalTransition(
     /** Whether the transition is feasible alone, given that its conditions hold. */
     boolean enabled(State state) {
         for (Transition.Take take : takes) {
-            long clock = state.clocks()[take.place()];
-            if (state.marking()[take.place()] < take.weight() || clock < take.earliest() || clock > take.latest()) {
+            if (!take.isOpen(state)) {
                 return false;
             }
         }

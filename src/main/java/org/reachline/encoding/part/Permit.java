@@ -36,8 +36,7 @@ final class Permit {
 
     boolean isGranted(State local) {
         for (Transition.Take take : takes) {
-            long clock = local.clocks()[take.place()];
-            if (local.marking()[take.place()] < take.weight() || clock < take.earliest() || clock > take.latest()) {
+            if (!take.isOpen(local)) {
                 return false;
             }
         }

@@ -1,8 +1,6 @@
 package org.reachline.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -11,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.reachline.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,7 +115,7 @@ final class Testbed implements AutoCloseable {
             if (setup.nodes() > 0) {
                 TimedRun.of(command(List.of("cluster", "down", "--data", scratch.toString())), List.of());
             }
-            MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+            Folders.deleteIfExists(scratch);
         } catch (IOException e) {
             LOG.warn("could not clean up {}: {}", scratch, e.toString());
         }

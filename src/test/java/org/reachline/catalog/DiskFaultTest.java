@@ -22,6 +22,7 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
+import org.reachline.store.Folders;
 
 class DiskFaultTest {
     @TempDir
@@ -93,7 +94,7 @@ class DiskFaultTest {
             group.stop("a");
             Path log =
                     group.folder("a").relativize(file(group, "a", "/raft-meta").getParent());
-            TestGroup.delete(group.folder("a").resolve(log));
+            Folders.deleteIfExists(group.folder("a").resolve(log));
             Files.move(group.folder("a-backup").resolve(log), group.folder("a").resolve(log));
             for (String value : List.of("second", "third")) {
                 group.start("a");

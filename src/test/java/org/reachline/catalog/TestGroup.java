@@ -3,8 +3,6 @@ package org.reachline.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +31,7 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
+import org.reachline.store.Folders;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Peer;
 
@@ -134,13 +133,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     void wipe(String name) throws IOException {
-        delete(folder(name));
-    }
-
-    static void delete(Path tree) throws IOException {
-        if (Files.exists(tree)) {
-            MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
+        Folders.deleteIfExists(folder(name));
     }
 
     /** Copies the disk of a stopped member. */

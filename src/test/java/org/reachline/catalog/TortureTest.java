@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.store.Folders;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -52,7 +53,7 @@ class TortureTest {
                     assertThat(badDisks.contains(name) || !Files.exists(aside))
                             .as("%s kept its sound copy", name)
                             .isTrue();
-                    TestGroup.delete(aside);
+                    Folders.deleteIfExists(aside);
                 }
                 history.check(TestGroup.await(() -> group.member(group.leader()).lead()));
             }

@@ -3,7 +3,6 @@ package org.reachline.catalog.disk;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
 
 /**
  * A node's folder for the catalog: a {@link Copy} under the number of its generation, and the latest copies that were
@@ -63,7 +63,7 @@ public record CatalogFolder(Path folder) {
     private Copy emptyCopy(Group group) throws IOException {
         Copy copy = new Copy(folder.resolve(Long.toString(group.generation())));
         checkState(!copy.exists(), "%s already holds a catalog", copy.folder());
-        delete(copy.folder());
+        Folders.deleteIfExists(copy.folder());
         return copy;
     }
 
@@ -82,7 +82,7 @@ public record CatalogFolder(Path folder) {
             Files.move(copy.folder(), shelf.resolve(copy.folder().getFileName()), StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.sync(shelf);
             DurableFiles.sync(folder);
-            delete(asideFolder().resolve(Long.toString(number - MOST_SET_ASIDE)));
+            Folders.deleteIfExists(asideFolder().resolve(Long.toString(number - MOST_SET_ASIDE)));
         }
     }
 
@@ -101,11 +101,5 @@ public record CatalogFolder(Path folder) {
                 .map(path -> Longs.tryParse(path.getFileName().toString()))
                 .filter(Objects::nonNull)
                 .sorted(Comparator.reverseOrder());
-    }
-
-    private static void delete(Path tree) throws IOException {
-        if (Files.exists(tree)) {
-            MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
     }
 }

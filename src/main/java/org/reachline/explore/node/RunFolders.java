@@ -2,8 +2,6 @@ package org.reachline.explore.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
 import org.reachline.task.NoVerdictException;
 import org.reachline.transport.Transport;
 import org.slf4j.LoggerFactory;
@@ -144,9 +143,7 @@ final class RunFolders {
     /** Deletes a run's folder. What cannot be deleted now is listed again by {@link #runs}. */
     void discard(String run) {
         try {
-            if (Files.exists(folderOf(run))) {
-                MoreFiles.deleteRecursively(folderOf(run), RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            Folders.deleteIfExists(folderOf(run));
         } catch (IOException e) {
             LoggerFactory.getLogger(RunFolders.class).debug("cannot delete the files of {}", run, e);
         }

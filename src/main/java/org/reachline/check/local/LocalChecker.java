@@ -19,9 +19,7 @@ import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.node.LocalExplorer;
-import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
-import org.reachline.language.Sources;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
@@ -56,11 +54,6 @@ public final class LocalChecker implements AutoCloseable {
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = ThreadPools.queueing("job-", threads); // at most one task for each open job
-    }
-
-    /** Queues the model in a file. */
-    public Job check(Path file, CheckOptions options) {
-        return check(file.toString(), () -> ModelReader.parse(Sources.collect(file)), options);
     }
 
     /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */

@@ -96,10 +96,6 @@ final class Nodes {
         cells[node] = -successor;
     }
 
-    int count() {
-        return count;
-    }
-
     long usedBytes() {
         return (long) Integer.BYTES * used + 2L * Long.BYTES * count;
     }

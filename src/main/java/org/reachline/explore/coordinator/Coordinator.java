@@ -40,13 +40,13 @@ public final class Coordinator extends Actor implements Exploration {
 
     private final Session session;
     private final CheckOptions options;
+    private final Plan plan;
     private final Waves waves;
     private final Checkpoints checkpoints;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> published;
     private volatile Progress progress = Progress.NONE;
     private volatile boolean suspending;
-    private final Plan plan;
     private @Nullable Ledger ledger;
     private @Nullable Balancer balancer;
     private @Nullable Tracer tracer;
@@ -109,7 +109,6 @@ public final class Coordinator extends Actor implements Exploration {
     }
 
     private void startFrom(Manifest manifest) {
-
         List<Order.Adoption> adoptions = manifest.adoptions(session.group());
         Shape shape = Shape.of(session.graph(manifest.encoding()));
         balancer = new Balancer(session, shape, manifest, options.spread() > 1, epoch + 1);

@@ -6,8 +6,7 @@ import java.nio.ByteOrder;
 
 /** Unchecked little-endian access to native memory. Callers keep their addresses inside what they allocated. */
 final class RawMemory {
-    // A constant segment lets the compiler drop the bounds and liveness checks from each probe.
-    @SuppressWarnings("restricted")
+    @SuppressWarnings("restricted") // A constant segment spares each probe the bounds and liveness checks.
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

@@ -3,6 +3,10 @@ package org.reachline.cli;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.UnknownJobException;
@@ -17,6 +21,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "cancel", description = "End jobs. A job that has already ended keeps its result.")
 final class CancelCommand implements Callable<Integer> {
+    private static final int AT_ONCE = 24;
+
     @Spec
     private CommandSpec spec;
 
@@ -32,19 +38,32 @@ final class CancelCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         int exitCode = ExitCode.CLEAN;
+        ExecutorService threads = Executors.newFixedThreadPool(
+                AT_ONCE, Thread.ofPlatform().daemon().factory());
         try (ClusterClient client = connection.open()) {
-            for (String job : jobs) {
+            List<CompletableFuture<Result>> replies = jobs.stream()
+                    .map(job -> CompletableFuture.supplyAsync(() -> client.cancel(job), threads))
+                    .toList();
+            for (int index = 0; index < jobs.size(); index++) {
                 try {
-                    Result result = client.cancel(job);
-                    String outcome = result.status() == Status.CANCELLED
-                            ? "cancelled"
-                            : "had already ended: " + result.status().word();
-                    spec.commandLine().getOut().println(json ? Json.write(result) : job + " " + outcome);
-                } catch (UnknownJobException e) {
-                    exitCode = Failures.report(e, spec.commandLine().getErr());
+                    print(jobs.get(index), replies.get(index).join());
+                } catch (CompletionException e) {
+                    if (!(e.getCause() instanceof UnknownJobException unknown)) {
+                        throw e;
+                    }
+                    exitCode = Failures.report(unknown, spec.commandLine().getErr());
                 }
             }
+        } finally {
+            threads.shutdownNow();
         }
         return exitCode;
+    }
+
+    private void print(String job, Result result) {
+        String outcome = result.status() == Status.CANCELLED
+                ? "cancelled"
+                : "had already ended: " + result.status().word();
+        spec.commandLine().getOut().println(json ? Json.write(result) : job + " " + outcome);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Result;
@@ -12,9 +13,11 @@ final class ClusterChecks implements Checks {
     private final ClusterClient client;
     private final Submitter submitter;
     private final JobWatcher watcher;
+    private final OpenJobs openJobs;
 
-    ClusterChecks(ClusterClient client, CheckOptions options) {
-        this.client = client;
+    ClusterChecks(Connection connection, CheckOptions options) throws IOException {
+        client = connection.open();
+        openJobs = new OpenJobs(connection.file());
         submitter = new Submitter(client, options);
         watcher = new JobWatcher(client);
     }
@@ -23,6 +26,7 @@ final class ClusterChecks implements Checks {
     public Ticket start(Path model) {
         CompletableFuture<String> job = submitter.submit(model, Sources::collect);
         Ticket ticket = watcher.await(job);
+        openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()
                 .exceptionally(failure ->
                         Failures.asResult(model, job.exceptionally(_ -> "").join(), failure));
@@ -31,6 +35,7 @@ final class ClusterChecks implements Checks {
 
     @Override
     public void close() {
+        openJobs.close();
         submitter.close();
         watcher.close();
         client.close();

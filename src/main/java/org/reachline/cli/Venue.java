@@ -45,7 +45,7 @@ final class Venue {
 
     Checks open(CheckOptions options) throws IOException {
         if (connection.isGiven()) {
-            return new ClusterChecks(connection.open(), options);
+            return new ClusterChecks(connection, options);
         }
         checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
         Path folder = data == null ? cacheFolder() : data;

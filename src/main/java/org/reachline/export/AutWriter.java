@@ -1,19 +1,17 @@
 package org.reachline.export;
 
-import java.io.IOException;
-import java.io.Writer;
 import org.reachline.model.State;
 import org.reachline.report.Printable;
 
 /** The Aldebaran format of CADP, mCRL2 and LTSmin. */
-record AutWriter(Writer out) implements GraphWriter {
+record AutWriter() implements GraphWriter {
     @Override
-    public void begin(long states, long edges) throws IOException {
-        out.write("des (0, " + edges + ", " + states + ")\n");
+    public String beginning(long states, long edges) {
+        return "des (0, " + edges + ", " + states + ")\n";
     }
 
     @Override
-    public String describe(State state, boolean deadlock) {
+    public String state(int number, State state, boolean deadlock) {
         return "";
     }
 
@@ -24,13 +22,18 @@ record AutWriter(Writer out) implements GraphWriter {
     }
 
     @Override
-    public void state(int number, String description) {}
-
-    @Override
-    public void edge(int source, String quotedLabel, int target) throws IOException {
-        out.write("(" + source + ", " + quotedLabel + ", " + target + ")\n");
+    public void edge(int source, String quotedLabel, int target, StringBuilder out) {
+        out.append('(')
+                .append(source)
+                .append(", ")
+                .append(quotedLabel)
+                .append(", ")
+                .append(target)
+                .append(")\n");
     }
 
     @Override
-    public void end() {}
+    public String ending() {
+        return "";
+    }
 }

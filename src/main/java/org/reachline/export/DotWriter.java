@@ -1,7 +1,5 @@
 package org.reachline.export;
 
-import java.io.IOException;
-import java.io.Writer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
@@ -10,14 +8,14 @@ import org.reachline.report.Markings;
 import org.reachline.report.Printable;
 
 /** Graphviz's format. A state shows its configuration and marked places, and is red if it is a deadlock. */
-record DotWriter(Model model, Writer out) implements GraphWriter {
+record DotWriter(Model model) implements GraphWriter {
     @Override
-    public void begin(long states, long edges) throws IOException {
-        out.write("digraph states {\n  node [shape=box];\n");
+    public String beginning(long states, long edges) {
+        return "digraph states {\n  node [shape=box];\n";
     }
 
     @Override
-    public String describe(State state, boolean deadlock) {
+    public String state(int number, State state, boolean deadlock) {
         String label = Stream.concat(
                         Stream.of(model.configurations()
                                 .get(state.configuration())
@@ -25,7 +23,8 @@ record DotWriter(Model model, Writer out) implements GraphWriter {
                         Markings.describe(model, state).stream())
                 .map(DotWriter::escape)
                 .collect(Collectors.joining("\\n"));
-        return "label=\"" + label + (deadlock ? "\", color=red" : "\"");
+        return "  " + number + " [label=\"" + label + (deadlock ? "\", color=red" : "\"")
+                + (number == 0 ? ", peripheries=2];\n" : "];\n");
     }
 
     @Override
@@ -34,18 +33,14 @@ record DotWriter(Model model, Writer out) implements GraphWriter {
     }
 
     @Override
-    public void state(int number, String description) throws IOException {
-        out.write("  " + number + " [" + description + (number == 0 ? ", peripheries=2];\n" : "];\n"));
+    public void edge(int source, String quotedLabel, int target, StringBuilder out) {
+        out.append("  ").append(source).append(" -> ").append(target);
+        out.append(" [label=").append(quotedLabel).append("];\n");
     }
 
     @Override
-    public void edge(int source, String quotedLabel, int target) throws IOException {
-        out.write("  " + source + " -> " + target + " [label=" + quotedLabel + "];\n");
-    }
-
-    @Override
-    public void end() throws IOException {
-        out.write("}\n");
+    public String ending() {
+        return "}\n";
     }
 
     private static String escape(String text) {

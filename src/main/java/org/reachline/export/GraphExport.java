@@ -3,11 +3,9 @@ package org.reachline.export;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedWriter;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.math.BigInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,7 @@ import org.reachline.task.Progress;
 public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
     public static final int MOST_STATES = 1_000_000_000;
 
-    private static final int BUFFER_CHARACTERS = 1 << 16;
+    private static final int BUFFER_BYTES = 1 << 16;
 
     /** The file formats. */
     public enum Format {
@@ -43,23 +41,25 @@ public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<
                             + Words.number(MOST_STATES));
         }
         int stateCount = states.intValueExact();
-        long edgeCount = edges == null ? walk(stateCount, new AutWriter(Writer.nullWriter())) : edges.longValueExact();
-        Writer text = new BufferedWriter(new OutputStreamWriter(output, UTF_8), BUFFER_CHARACTERS);
+        long edgeCount = edges == null
+                ? walk(stateCount, new AutWriter(), OutputStream.nullOutputStream())
+                : edges.longValueExact();
         GraphWriter writer = switch (format) {
-            case AUT -> new AutWriter(text);
-            case DOT -> new DotWriter(model, text);
+            case AUT -> new AutWriter();
+            case DOT -> new DotWriter(model);
         };
-        writer.begin(stateCount, edgeCount);
-        long written = walk(stateCount, writer);
+        OutputStream text = new BufferedOutputStream(output, BUFFER_BYTES);
+        text.write(writer.beginning(stateCount, edgeCount).getBytes(UTF_8));
+        long written = walk(stateCount, writer, text);
         checkState(written == edgeCount, "the graph has %s edges, but its check reported %s", written, edgeCount);
-        writer.end();
+        text.write(writer.ending().getBytes(UTF_8));
         text.flush();
         return written;
     }
 
-    private long walk(int states, GraphWriter writer) throws IOException {
+    private long walk(int states, GraphWriter writer, OutputStream output) throws IOException {
         try (StateNumbers numbers = new StateNumbers(states, memory)) {
-            long edges = new GraphWalk(model, numbers, writer).run(threads, onProgress);
+            long edges = new GraphWalk(numbers, writer, output).run(model, threads, onProgress);
             checkState(
                     numbers.size() == states,
                     "the graph has %s states, but its check reported %s",

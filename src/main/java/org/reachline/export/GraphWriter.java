@@ -1,21 +1,18 @@
 package org.reachline.export;
 
-import java.io.IOException;
 import org.reachline.model.State;
 
-/** Writes a graph in one file format. States come in the order of their numbers, each followed by its edges. */
+/** Spells a graph in one file format, in which each state is followed by its edges. Thread-safe. */
 interface GraphWriter {
-    void begin(long states, long edges) throws IOException;
+    String beginning(long states, long edges);
 
-    /** Returns the text that {@link #state} is to be given. Thread-safe. */
-    String describe(State state, boolean deadlock);
+    /** Returns what stands before a state's edges. */
+    String state(int number, State state, boolean deadlock);
 
-    /** Returns the text that {@link #edge} is to be given for this label. Thread-safe. */
+    /** Returns the text that {@link #edge} is to be given for this label. */
     String quote(String label);
 
-    void state(int number, String description) throws IOException;
+    void edge(int source, String quotedLabel, int target, StringBuilder out);
 
-    void edge(int source, String quotedLabel, int target) throws IOException;
-
-    void end() throws IOException;
+    String ending();
 }

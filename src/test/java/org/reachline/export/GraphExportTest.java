@@ -7,11 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
@@ -22,6 +33,7 @@ import org.reachline.testing.RandomModels;
 
 class GraphExportTest {
     private static final Model PUSHER = Models.parse(Models.PUSHER);
+    private static final Pattern EDGE = Pattern.compile("\\((\\d+), \"wait (\\d+), (fire|switch) (.*)\", (\\d+)\\)");
 
     @Test
     void randomModelsHaveThePlainCountsOnAnyNumberOfThreads() throws IOException {
@@ -42,6 +54,39 @@ class GraphExportTest {
                     .startsWith("des (0, " + edges + ", " + states + ")\n")
                     .isEqualTo(export(model, 3, states, null));
             assertThat(graph.lines().distinct()).hasSize((int) edges + 1);
+        }
+    }
+
+    @Test
+    void everyEdgeIsOneOfThePlainInterpreters() throws IOException {
+        for (int seed = 30; seed < 60; seed++) {
+            Model model = RandomModels.model(seed);
+            long states = PlainExplorer.explore(Task.of(model)).shares().stream()
+                    .mapToLong(share -> share.states().longValue())
+                    .sum();
+            Interpreter interpreter = new Interpreter(model);
+            Map<String, State> numbered = new HashMap<>(Map.of("0", interpreter.initial()));
+            Matcher line = EDGE.matcher(export(model, 2, states, null));
+            while (line.find()) {
+                State source = numbered.get(line.group(1));
+                long delay = Long.parseLong(line.group(2));
+                List<String> names = List.of(line.group(4).split(" ", -1));
+                Move move = line.group(3).equals("fire")
+                        ? new Move.Fire(
+                                delay,
+                                indexes(
+                                        names,
+                                        model.configurations()
+                                                .get(source.configuration())
+                                                .transitions(),
+                                        Transition::name))
+                        : new Move.Reconfigure(
+                                delay,
+                                indexes(names, model.switches(), Switch::name).getFirst());
+                State target = interpreter.follow(source, move).orElseThrow();
+                assertThat(numbered.computeIfAbsent(line.group(5), _ -> target)).isEqualTo(target);
+            }
+            assertThat(Set.copyOf(numbered.values())).hasSize((int) states);
         }
     }
 
@@ -69,6 +114,11 @@ class GraphExportTest {
         assertThatThrownBy(() -> export(PUSHER, 1, 500_000_000L, null))
                 .isInstanceOf(NoVerdictException.class)
                 .hasMessageContaining("out of memory");
+    }
+
+    private static <T> List<Integer> indexes(List<String> names, List<T> items, Function<T, String> name) {
+        List<String> all = items.stream().map(name).toList();
+        return names.stream().map(all::indexOf).sorted().toList();
     }
 
     private static String export(Model model, int threads, long states, BigInteger edges) throws IOException {

@@ -21,10 +21,12 @@ final class ElasticExploration implements Exploration {
     private int threads;
     private long attemptStartNanos = System.nanoTime();
     private boolean resizing;
-    private boolean resized;
+    private boolean handedOver;
     private boolean cancelled;
 
-    ElasticExploration(IntFunction<Exploration> engine, int threads) {
+    /** If it {@code resumes}, it carries on what the same run explored before it was suspended. */
+    ElasticExploration(IntFunction<Exploration> engine, int threads, boolean resumes) {
+        handedOver = resumes;
         this.engine = engine;
         this.threads = threads;
     }
@@ -64,7 +66,7 @@ final class ElasticExploration implements Exploration {
         synchronized (this) {
             threads = newThreads;
             resizing = true;
-            resized = true;
+            handedOver = true;
         }
         suspend();
     }
@@ -98,7 +100,7 @@ final class ElasticExploration implements Exploration {
 
     private void ended(Outcome answer, @Nullable Throwable failure) {
         if (failure == null) {
-            outcome.complete(wasResized() ? withoutResumption(answer) : answer);
+            outcome.complete(wasHandedOver() ? withoutResumption(answer) : answer);
         } else if (Failures.cause(failure) instanceof InterruptedAttemptException && isResizing()) {
             Thread.ofPlatform().daemon().name("resume").start(this::begin);
         } else {
@@ -106,8 +108,8 @@ final class ElasticExploration implements Exploration {
         }
     }
 
-    private synchronized boolean wasResized() {
-        return resized;
+    private synchronized boolean wasHandedOver() {
+        return handedOver;
     }
 
     private synchronized boolean isResizing() {

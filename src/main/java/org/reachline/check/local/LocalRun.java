@@ -24,6 +24,9 @@ final class LocalRun implements TaskRun {
     /** Its present attempt has been told to stop, and it will be queued again. */
     boolean yielding;
 
+    /** How often it was suspended to let others run. */
+    int turnsUsed;
+
     volatile @Nullable TaskRun attempt;
     volatile @Nullable ElasticExploration exploration;
 

@@ -2,6 +2,7 @@ package org.reachline.check.local;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,13 +29,16 @@ import org.reachline.task.CheckOptions;
  *
  * <p>Tasks run side by side, one thread each, and explorations grow into the threads that nothing else wants.
  * Speculative tasks use only idle threads, and only briefly. A task that runs out of memory beside others is run again
- * alone.
+ * alone. When long explorations hold every thread and others wait, one is suspended and queued again, each time for a
+ * longer turn.
  */
 final class LocalRunner implements TaskRunner, AutoCloseable {
     private static final long TICK_MILLIS = 50;
     private static final Duration GROW_AFTER = Duration.ofMillis(300);
     private static final Duration SHRINK_AFTER = Duration.ofSeconds(1);
     private static final Duration MAX_SPECULATION = Duration.ofSeconds(1);
+    private static final Duration FIRST_TURN = Duration.ofSeconds(5);
+    private static final int TURN_GROWTH = 4;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Planner planner;
@@ -53,6 +57,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     private final Set<LocalRun> crowded = new HashSet<>();
 
     private long lastWithinLimitNanos = System.nanoTime();
+    private long lastTurnoverNanos = System.nanoTime();
     private volatile boolean oneTaskLeft;
 
     LocalRunner(Planner planner, LocalEngine engine, int threads, BooleanSupplier moreJobsComing) {
@@ -141,9 +146,11 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
 
     private void launch(LocalRun run) {
         running.add(run);
+        lastTurnoverNanos = System.nanoTime();
+        boolean resumes = run.turnsUsed > 0;
         run.attempt = planner.start(run.task, run.options, () -> threadsFor(run), () -> {
-            ElasticExploration exploration =
-                    new ElasticExploration(count -> engine.start(run.task, run.options, count), threadsFor(run));
+            ElasticExploration exploration = new ElasticExploration(
+                    count -> engine.start(run.task, run.options, count), threadsFor(run), resumes);
             run.exploration = exploration;
             exploration.begin();
             return exploration;
@@ -192,6 +199,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
                 preempt(run);
             }
         }
+        endLongTurn(exploring);
         int idle = threads - threadsInUse();
         lastWithinLimitNanos = idle >= 0 ? System.nanoTime() : lastWithinLimitNanos;
         boolean overbooked = System.nanoTime() - lastWithinLimitNanos > SHRINK_AFTER.toNanos();
@@ -199,9 +207,26 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
         for (LocalRun run : exploring) {
             boolean grow = share >= 2 * run.threads() && share - run.threads() <= idle && needed.isEmpty();
             boolean shrink = overbooked && share < run.threads();
-            if ((grow || shrink) && run.exploredFor().compareTo(GROW_AFTER) > 0) {
+            if ((grow || shrink) && !run.yielding && run.exploredFor().compareTo(GROW_AFTER) > 0) {
                 idle -= share - run.threads();
                 requireNonNull(run.exploration).resize(share);
+            }
+        }
+    }
+
+    /** The last to start gives way, since it has the least to save. */
+    private void endLongTurn(List<LocalRun> exploring) {
+        if (needed.isEmpty() || running.stream().anyMatch(run -> run.yielding || run.solitary)) {
+            return;
+        }
+        Duration stalled = Duration.ofNanos(System.nanoTime() - lastTurnoverNanos);
+        for (LocalRun run : exploring.reversed()) {
+            Duration turn = FIRST_TURN.multipliedBy(LongMath.pow(TURN_GROWTH, run.turnsUsed));
+            if (stalled.compareTo(turn) > 0 && run.exploredFor().compareTo(turn) > 0) {
+                run.turnsUsed++;
+                run.yielding = true;
+                requireNonNull(run.exploration).suspend();
+                return;
             }
         }
     }

@@ -90,6 +90,26 @@ final class LocalRunnerTest {
         }
     }
 
+    @Test
+    void anEndlessExplorationLetsAWaitingTaskRunAndThenResumes() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun endless = startNeeded(runner, 0);
+            TaskRun brief = startNeeded(runner, 1);
+            FakeExploration firstTurn = attempts.get(0).take();
+            firstTurn.suspended().join();
+            firstTurn.outcome().completeExceptionally(new InterruptedAttemptException("suspended"));
+
+            attempts.get(1).take().outcome().complete(OUTCOME);
+            assertThat(brief.answer().join().outcome()).isEqualTo(OUTCOME);
+
+            attempts.get(0)
+                    .take()
+                    .outcome()
+                    .complete(new Outcome(true, List.of(), List.of(), new Work(70, 0, 0, 0, 30, 0)));
+            assertThat(endless.answer().join().outcome().work()).isEqualTo(new Work(100, 0, 0, 0, 0, 0));
+        }
+    }
+
     private LocalRunner runner(int threads) {
         LocalEngine engine = (task, _, count) -> {
             FakeExploration exploration = new FakeExploration(count);

@@ -8,10 +8,12 @@ import org.reachline.model.State;
  * Packs states into a few words, without knowing any bounds. Equal states, and only those, have equal codes. One thread
  * uses it at a time.
  *
- * <p>A number is its bit length in unary, then its bits below the highest: an empty place takes one bit.
+ * <p>Places go in groups: a bit for each, then the tokens and clocks of the marked ones. A number is its bit length in
+ * unary, then its bits below the highest.
  */
 final class StateCodec {
     private static final int MOST_WORDS_A_PLACE = 3;
+    private static final int GROUP_PLACES = 63;
 
     private final Model model;
     private final long[] packed;
@@ -30,11 +32,16 @@ final class StateCodec {
         position = 0;
         write(state.configuration());
         int[] marking = state.marking();
-        for (int place = 0; place < marking.length; place++) {
-            if (marking[place] == 0) {
-                position++;
-            } else {
-                write(marking[place]);
+        for (int first = 0; first < marking.length; first += GROUP_PLACES) {
+            int count = Math.min(GROUP_PLACES, marking.length - first);
+            long marked = 0;
+            for (int index = 0; index < count; index++) {
+                marked |= (long) Integer.signum(marking[first + index]) << index;
+            }
+            writeBits(marked, count);
+            for (; marked != 0; marked &= marked - 1) {
+                int place = first + Long.numberOfTrailingZeros(marked);
+                write(marking[place] - 1L);
                 write(state.clocks()[place]);
             }
         }
@@ -45,26 +52,34 @@ final class StateCodec {
 
     State unpack(Codes codes, int index) {
         position = 0;
-        int start = codes.start(index);
-        int configuration = (int) read(codes.words(), start);
+        int length = codes.start(index + 1) - codes.start(index);
+        System.arraycopy(codes.words(), codes.start(index), packed, 0, length);
+        int configuration = (int) read();
         int[] marking =
                 new int[model.configurations().get(configuration).places().size()];
         long[] clocks = new long[marking.length];
-        for (int place = 0; place < marking.length; place++) {
-            marking[place] = (int) read(codes.words(), start);
-            if (marking[place] > 0) {
-                clocks[place] = read(codes.words(), start);
+        for (int first = 0; first < marking.length; first += GROUP_PLACES) {
+            long marked = readBits(Math.min(GROUP_PLACES, marking.length - first));
+            for (; marked != 0; marked &= marked - 1) {
+                int place = first + Long.numberOfTrailingZeros(marked);
+                marking[place] = (int) read() + 1;
+                clocks[place] = read();
             }
         }
+        Arrays.fill(packed, 0, length, 0);
         return new State(configuration, marking, clocks);
     }
 
     private void write(long value) {
         int length = Long.SIZE - Long.numberOfLeadingZeros(value);
-        writeBits((1L << length) - 1, length + 1);
-        if (length > 1) {
-            writeBits(value - Long.highestOneBit(value), length - 1);
-        }
+        writeBits(lowBits(length), length + 1);
+        writeBits(value - Long.highestOneBit(value), Math.max(0, length - 1));
+    }
+
+    private long read() {
+        int length = Long.numberOfTrailingZeros(~peek());
+        position += length + 1;
+        return (1L << length >>> 1) | readBits(Math.max(0, length - 1));
     }
 
     private void writeBits(long bits, int count) {
@@ -72,26 +87,25 @@ final class StateCodec {
         int shift = position % Long.SIZE;
         packed[word] |= bits << shift;
         if (shift + count > Long.SIZE) {
-            packed[word + 1] |= bits >>> (Long.SIZE - shift);
+            packed[word + 1] = bits >>> (Long.SIZE - shift);
         }
         position += count;
     }
 
-    private long read(long[] words, int start) {
-        int length = 0;
-        while (readBit(words, start) == 1) {
-            length++;
-        }
-        long value = length == 0 ? 0 : 1L << (length - 1);
-        for (int bit = 0; bit < length - 1; bit++) {
-            value |= readBit(words, start) << bit;
-        }
-        return value;
+    private long readBits(int count) {
+        long bits = peek() & lowBits(count);
+        position += count;
+        return bits;
     }
 
-    private long readBit(long[] words, int start) {
-        long bit = words[start + position / Long.SIZE] >>> (position % Long.SIZE) & 1;
-        position++;
-        return bit;
+    /** Returns the next 64 bits. */
+    private long peek() {
+        int word = position / Long.SIZE;
+        int shift = position % Long.SIZE;
+        return packed[word] >>> shift | packed[word + 1] << 1 << (Long.SIZE - 1 - shift);
+    }
+
+    private static long lowBits(int count) {
+        return (1L << count) - 1;
     }
 }

@@ -16,6 +16,7 @@ import org.reachline.bench.ModelBench;
 import org.reachline.bench.NightBench;
 import org.reachline.bench.SavedAnswers;
 import org.reachline.bench.Setup;
+import org.reachline.cli.exit.ExitCode;
 import org.reachline.generate.plant.LineClass;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

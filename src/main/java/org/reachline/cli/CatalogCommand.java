@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.catalog.Recovery;
+import org.reachline.cli.option.Connection;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.report.Printable;

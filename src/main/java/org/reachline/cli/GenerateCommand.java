@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.option.CountConverter;
 import org.reachline.generate.Generator;
 import org.reachline.generate.LineBrief;
 import org.reachline.generate.Manifest;

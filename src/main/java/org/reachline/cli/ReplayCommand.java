@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.reachline.check.Counterexample;
+import org.reachline.cli.exit.ExitCode;
 import org.reachline.language.ModelReader;
 import org.reachline.model.Model;
 import org.reachline.report.Endings;

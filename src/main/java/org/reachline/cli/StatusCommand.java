@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.Connection;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.report.Json;

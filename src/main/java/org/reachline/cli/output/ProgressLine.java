@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.output;
 
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
+import org.reachline.cli.checking.Ticket;
 import org.reachline.report.Words;
 import org.reachline.task.Progress;
 
@@ -17,7 +18,7 @@ import org.reachline.task.Progress;
  * Shows on standard error how far the work has come: as one line that is redrawn on a terminal, and as a line every
  * few seconds in a log. Thread-safe.
  */
-final class ProgressLine implements AutoCloseable {
+public final class ProgressLine implements AutoCloseable {
     private static final Duration TERMINAL_PERIOD = Duration.ofMillis(500);
     private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
     private static final int RATE_SAMPLES = 6;
@@ -35,14 +36,14 @@ final class ProgressLine implements AutoCloseable {
             Thread.ofPlatform().daemon().factory());
     private boolean drawn;
 
-    ProgressLine(PrintWriter err, Supplier<Progress> progress, Supplier<String> remark) {
+    public ProgressLine(PrintWriter err, Supplier<Progress> progress, Supplier<String> remark) {
         this.err = err;
         this.progress = progress;
         this.remark = remark;
         var _ = timer.scheduleAtFixedRate(this::draw, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    static ProgressLine of(PrintWriter err, List<Ticket> tickets) {
+    public static ProgressLine of(PrintWriter err, List<Ticket> tickets) {
         return new ProgressLine(
                 err,
                 () -> tickets.stream()
@@ -57,7 +58,7 @@ final class ProgressLine implements AutoCloseable {
     }
 
     /** Prints where the line stood. It is drawn again below. */
-    synchronized void print(PrintWriter stream, String text) {
+    public synchronized void print(PrintWriter stream, String text) {
         erase();
         stream.println(text);
     }

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How much of the machine a local check or a node may use. */
-final class Limits {
+public final class Limits {
     private static final int MOST_THREADS = 1_024;
     private static final double DEFAULT_MEMORY_SHARE = 0.7;
 
@@ -27,11 +27,11 @@ final class Limits {
                     "Memory for states, such as 4g, in a local check or on each node. Default: from the machine's memory.")
     private @Nullable Long memoryBytes;
 
-    int threads() {
+    public int threads() {
         return threadsOr(Runtime.getRuntime().availableProcessors());
     }
 
-    int threadsOr(int absent) {
+    public int threadsOr(int absent) {
         checkArgument(
                 threads == null || (threads > 0 && threads <= MOST_THREADS),
                 "--threads must be from 1 to %s",
@@ -39,7 +39,7 @@ final class Limits {
         return Objects.requireNonNullElse(threads, absent);
     }
 
-    long memoryBytes() {
+    public long memoryBytes() {
         if (memoryBytes != null) {
             return memoryBytes;
         }
@@ -47,7 +47,7 @@ final class Limits {
         return (long) (system.getTotalMemorySize() * DEFAULT_MEMORY_SHARE);
     }
 
-    long memoryBytesOr(long absent) {
+    public long memoryBytesOr(long absent) {
         return Objects.requireNonNullElse(memoryBytes, absent);
     }
 }

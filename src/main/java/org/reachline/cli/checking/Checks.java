@@ -1,9 +1,9 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import java.nio.file.Path;
 
 /** Checks models side by side, with the same options. */
-interface Checks extends AutoCloseable {
+public interface Checks extends AutoCloseable {
     /** Starts on a file without blocking. Whatever is wrong with the file is told in its result. */
     Ticket start(Path model);
 

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -10,7 +10,7 @@ import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Option;
 
 /** Which cluster a command speaks to. */
-final class Connection {
+public final class Connection {
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
@@ -18,11 +18,11 @@ final class Connection {
             description = "The cluster's connection file. Default: the variable REACHLINE_CLUSTER.")
     private String file = "";
 
-    boolean isGiven() {
+    public boolean isGiven() {
         return !file.isEmpty();
     }
 
-    Path file() {
+    public Path file() {
         checkArgument(isGiven(), "this command needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
         checkArgument(
                 !Files.isDirectory(Path.of(file)),
@@ -31,11 +31,11 @@ final class Connection {
         return Path.of(file);
     }
 
-    ClusterFile read() throws IOException {
+    public ClusterFile read() throws IOException {
         return ClusterFile.read(file());
     }
 
-    ClusterClient open() throws IOException {
+    public ClusterClient open() throws IOException {
         return new ClusterClient(read());
     }
 }

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -8,13 +8,16 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.local.LocalChecker;
+import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.Limits;
+import org.reachline.cli.option.SizeConverter;
 import org.reachline.store.FolderStore;
 import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Where models are checked: on a cluster if one is named, and else on this machine. */
-final class Venue {
+public final class Venue {
     @Mixin
     private Connection connection;
 
@@ -35,15 +38,15 @@ final class Venue {
             description = "Without a cluster: the most disk for reusable results. Default: 2g.")
     private long storeBytes = FolderStore.DEFAULT_LIMIT_BYTES;
 
-    Connection connection() {
+    public Connection connection() {
         return connection;
     }
 
-    Limits limits() {
+    public Limits limits() {
         return limits;
     }
 
-    Checks open(CheckOptions options) throws IOException {
+    public Checks open(CheckOptions options) throws IOException {
         if (connection.isGiven()) {
             return new ClusterChecks(connection, options);
         }

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import com.google.common.base.Suppliers;
 import java.nio.file.Path;

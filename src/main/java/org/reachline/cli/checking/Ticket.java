@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,4 +11,4 @@ import org.reachline.task.Progress;
  *
  * @param model gives the model as it was checked, which takes a while
  */
-record Ticket(CompletableFuture<Result> result, Supplier<Progress> progress, Supplier<Model> model) {}
+public record Ticket(CompletableFuture<Result> result, Supplier<Progress> progress, Supplier<Model> model) {}

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.output;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
+import org.reachline.cli.checking.Ticket;
+import org.reachline.cli.exit.ExitCode;
 import org.reachline.model.Model;
 import org.reachline.report.JUnitReport;
 import org.reachline.report.Json;
@@ -19,7 +21,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The options that say how results are reported, and the loop that reports them. */
-final class Reporting {
+public final class Reporting {
     @Option(names = "--json", description = "Print one JSON object a model, one a line, in the order given.")
     private boolean json;
 
@@ -33,7 +35,7 @@ final class Reporting {
     private @Nullable Path junit;
 
     /** Starts the work once the outputs are known to be writable, prints its results in order, and returns the exit code. */
-    int report(CommandLine command, Supplier<List<Ticket>> work) throws IOException {
+    public int report(CommandLine command, Supplier<List<Ticket>> work) throws IOException {
         TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces);
         JUnitReport suites = new JUnitReport();
         try (OutputFile junitFile = junit == null ? null : new OutputFile(junit)) {

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.exit;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,17 +21,17 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns what a command threw into one line for the user and an exit code. Only a bug prints a stack trace. */
-final class Failures {
+public final class Failures {
     private Failures() {}
 
-    static int reportUsage(ParameterException failure, PrintWriter err) {
+    public static int reportUsage(ParameterException failure, PrintWriter err) {
         say(err, String.valueOf(failure.getMessage()));
         UnmatchedArgumentException.printSuggestions(failure, err);
         err.println("Try '" + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
         return ExitCode.BAD_INPUT;
     }
 
-    static int report(Throwable thrown, PrintWriter err) {
+    public static int report(Throwable thrown, PrintWriter err) {
         Throwable failure = unwrap(thrown);
         say(
                 err,
@@ -64,7 +64,7 @@ final class Failures {
     }
 
     /** Returns the result of a model that could not be read or checked on a cluster. Any other failure is thrown. */
-    static Result asResult(Path model, String job, Throwable thrown) {
+    public static Result asResult(Path model, String job, Throwable thrown) {
         Throwable failure = unwrap(thrown);
         Status status = switch (failure) {
             case ModelException _ -> Status.INVALID;

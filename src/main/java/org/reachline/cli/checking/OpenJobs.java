@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import java.nio.file.Path;
 import java.util.Set;
@@ -8,21 +8,21 @@ import org.reachline.report.Printable;
 import org.reachline.report.Words;
 
 /** The jobs that this process has submitted and not seen end. It names them if it is interrupted. Thread-safe. */
-final class OpenJobs implements AutoCloseable {
+public final class OpenJobs implements AutoCloseable {
     private final Path clusterFile;
     private final Set<String> ids = new ConcurrentSkipListSet<>();
     private final Thread atExit = new Thread(() -> System.err.print(notice()));
 
-    OpenJobs(Path clusterFile) {
+    public OpenJobs(Path clusterFile) {
         this.clusterFile = clusterFile;
         Runtime.getRuntime().addShutdownHook(atExit);
     }
 
-    void track(CompletableFuture<String> job, CompletableFuture<?> end) {
+    public void track(CompletableFuture<String> job, CompletableFuture<?> end) {
         var _ = job.thenAccept(ids::add).thenCompose(_ -> end).thenRun(() -> ids.remove(job.join()));
     }
 
-    String notice() {
+    public String notice() {
         String open = String.join(" ", ids);
         return open.isEmpty()
                 ? ""

@@ -1,11 +1,11 @@
-package org.reachline.cli;
+package org.reachline.cli.option;
 
 import java.math.BigDecimal;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a positive whole number, written in full or like {@code 2e9}. */
-final class CountConverter implements ITypeConverter<Long> {
+public final class CountConverter implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
         try {

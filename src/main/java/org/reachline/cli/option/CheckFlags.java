@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.option;
 
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.CheckOptions;
@@ -6,7 +6,7 @@ import org.reachline.web.JobOptions;
 import picocli.CommandLine.Option;
 
 /** The options that say how a model is checked. */
-final class CheckFlags {
+public final class CheckFlags {
     @Option(
             names = "--no-reuse",
             description = "Explore every state one by one; read nothing from the store and compose nothing.")
@@ -40,7 +40,7 @@ final class CheckFlags {
             description = "The time between the checkpoints of an exploration.")
     private @Nullable Double checkpointSeconds;
 
-    CheckOptions options() {
+    public CheckOptions options() {
         return new JobOptions(!noReuse, method, spread, maxStates, failFast, checkpointSeconds).resolve();
     }
 }

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +14,7 @@ import org.reachline.task.Progress;
 import org.reachline.web.ClusterClient;
 
 /** Follows any number of jobs on a cluster, which take turns on a few connections. Thread-safe. */
-final class JobWatcher implements AutoCloseable {
+public final class JobWatcher implements AutoCloseable {
     private static final int AT_ONCE = 24;
     private static final Duration TURN = Duration.ofSeconds(1);
 
@@ -22,17 +22,17 @@ final class JobWatcher implements AutoCloseable {
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
 
-    JobWatcher(ClusterClient client) {
+    public JobWatcher(ClusterClient client) {
         this.client = client;
     }
 
     /** Gets a job's result as it stands. */
-    Ticket peek(String job) {
+    public Ticket peek(String job) {
         return new Ticket(ask(job, Duration.ZERO), () -> Progress.NONE, () -> model(job));
     }
 
     /** Gets a job's final result, once its id is known. */
-    Ticket await(CompletableFuture<String> job) {
+    public Ticket await(CompletableFuture<String> job) {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
         CompletableFuture<Result> result = job.thenCompose(id -> {
             CompletableFuture<Result> last = new CompletableFuture<>();

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.output;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.store.DurableFiles;
 
 /** A file that appears only when it is complete. A device or a pipe is written to directly. */
-final class OutputFile implements AutoCloseable {
+public final class OutputFile implements AutoCloseable {
     private final Path target;
     private final @Nullable Path partial;
     private final FileChannel channel;
 
     /** Fails at once if the file could not be written. */
-    OutputFile(Path file) throws IOException {
+    public OutputFile(Path file) throws IOException {
         checkArgument(!Files.isDirectory(file), "%s is a folder", file);
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             target = file;
@@ -37,11 +37,11 @@ final class OutputFile implements AutoCloseable {
         channel = FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     }
 
-    OutputStream stream() {
+    public OutputStream stream() {
         return Channels.newOutputStream(channel);
     }
 
-    void commit() throws IOException {
+    public void commit() throws IOException {
         if (partial != null) {
             channel.force(false);
             Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);

@@ -1,9 +1,11 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Result;
+import org.reachline.cli.exit.Failures;
+import org.reachline.cli.option.Connection;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;

@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.output;
 
 import com.google.common.base.Utf8;
 import java.io.IOException;

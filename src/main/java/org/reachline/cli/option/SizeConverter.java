@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.option;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -9,7 +9,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a number of bytes, such as {@code 512m}, {@code 1.5G} or {@code 4GiB}. Units are powers of 1,024. */
-final class SizeConverter implements ITypeConverter<Long> {
+public final class SizeConverter implements ITypeConverter<Long> {
     private static final Pattern SIZE = Pattern.compile("(\\d{1,19}(?:\\.\\d+)?) ?(?:([kmgt])i?)?b?");
     private static final long SMALLEST_BYTES = 1 << 20;
 

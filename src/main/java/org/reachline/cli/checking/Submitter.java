@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.checking;
 
 import java.nio.file.Path;
 import java.util.Objects;
@@ -13,7 +13,7 @@ import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
-final class Submitter implements AutoCloseable {
+public final class Submitter implements AutoCloseable {
     private static final int AT_ONCE = 24;
 
     private final ClusterClient client;
@@ -21,13 +21,13 @@ final class Submitter implements AutoCloseable {
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
 
-    Submitter(ClusterClient client, CheckOptions options) {
+    public Submitter(ClusterClient client, CheckOptions options) {
         this.client = client;
         this.options = options;
     }
 
     /** Completes with the job's id once the job is durable. */
-    CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
+    public CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
         return CompletableFuture.supplyAsync(
                 () -> client.submit(new Submission(
                         UUID.randomUUID().toString(), owner(), model.toString(), reader.apply(model), options)),

@@ -12,7 +12,7 @@ record CheckRun(List<Job> jobs, Usage usage) {
     sealed interface Job {}
 
     /** A verdict, and the seconds from the start of the command until it was printed. */
-    record Answered(Answer answer, JobWork work, double printedSeconds) implements Job {}
+    record Answered(ComparedAnswer answer, JobWork work, double printedSeconds) implements Job {}
 
     /** Any status but {@code complete}. */
     record Unanswered(String cause) implements Job {}
@@ -20,13 +20,13 @@ record CheckRun(List<Job> jobs, Usage usage) {
     static CheckRun parse(TimedRun run, Usage usage) throws IOException {
         List<Job> jobs = new ArrayList<>();
         for (TimedRun.Printed line : run.output()) {
-            JsonNode result = Answer.JSON.readTree(line.text());
+            JsonNode result = ComparedAnswer.JSON.readTree(line.text());
             String status = result.path("status").asText();
             jobs.add(
                     status.equals("complete")
                             ? new Answered(
-                                    Answer.JSON.treeToValue(result, Answer.class),
-                                    Answer.JSON.treeToValue(result.get("work"), JobWork.class),
+                                    ComparedAnswer.JSON.treeToValue(result, ComparedAnswer.class),
+                                    ComparedAnswer.JSON.treeToValue(result.get("work"), JobWork.class),
                                     line.seconds())
                             : new Unanswered(
                                     status + ": " + result.path("error").asText()));

@@ -29,7 +29,7 @@ record Ltsmin(boolean distributed, int cores) {
 
     /** What LTSmin counted, and what that cost. */
     record Run(BigInteger states, BigInteger edges, Usage usage) {
-        boolean agreesWith(Answer answer) {
+        boolean agreesWith(ComparedAnswer answer) {
             return states.equals(answer.states()) && edges.equals(answer.edges());
         }
     }

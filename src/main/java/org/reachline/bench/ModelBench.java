@@ -71,7 +71,7 @@ public final class ModelBench {
         return obstacle.isPresent() ? Optional.empty() : Optional.of(peer);
     }
 
-    private void compare(Answer answer, Optional<Ltsmin> peer) throws IOException {
+    private void compare(ComparedAnswer answer, Optional<Ltsmin> peer) throws IOException {
         List<Boolean> agreements = new ArrayList<>();
         saved.find(name).ifPresent(expected -> agreements.add(answer.agreesWith(expected)));
         if (peer.isPresent()) {
@@ -87,7 +87,7 @@ public final class ModelBench {
     private String describeMedian() {
         trials.sort(Comparator.comparingDouble(trial -> trial.usage().wallSeconds()));
         Trial median = trials.get(trials.size() / 2);
-        Answer answer = median.job().answer();
+        ComparedAnswer answer = median.job().answer();
         Usage usage = median.usage();
         double states = answer.states().doubleValue();
         List<String> figures = new ArrayList<>(List.of(answer.states() + " states", usage.describe()));

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.bench.CheckRun.Answered;
-import org.reachline.generate.Manifest;
+import org.reachline.generate.NightManifest;
 import org.reachline.generate.plant.LineClass;
 import org.reachline.generate.text.ModelFiles;
 
@@ -28,7 +28,7 @@ public final class NightBench {
     }
 
     private final Path night;
-    private final Manifest manifest;
+    private final NightManifest manifest;
     private final Start start;
     private final Setup setup;
     private final SavedAnswers saved;
@@ -37,7 +37,7 @@ public final class NightBench {
 
     public NightBench(Path night, Start start, Setup setup, SavedAnswers saved, PrintWriter out) throws IOException {
         this.night = night;
-        this.manifest = Manifest.read(night);
+        this.manifest = NightManifest.read(night);
         this.start = start;
         this.setup = setup;
         this.saved = saved;
@@ -50,7 +50,7 @@ public final class NightBench {
         checkArgument(revisions > 0, "--revisions must be at least 1");
         List<String> folders = manifest.revisions().stream()
                 .limit(revisions)
-                .map(Manifest.Revision::folder)
+                .map(NightManifest.Revision::folder)
                 .toList();
         if (setup.clusterFile() != null && start != Start.NO_REUSE) {
             out.println("The cluster's store is used as it is: these times hold only if it has not seen this night.");
@@ -75,9 +75,9 @@ public final class NightBench {
     private CheckRun time(List<String> folders, String file) throws IOException {
         try (Testbed testbed = Testbed.open(setup)) {
             if (start == Start.WARM) {
-                CheckRun yesterday =
-                        testbed.check(List.of(night.resolve(Manifest.YESTERDAY).resolve(file)), true);
-                compare(Manifest.YESTERDAY, file, yesterday.jobs().getFirst());
+                CheckRun yesterday = testbed.check(
+                        List.of(night.resolve(NightManifest.YESTERDAY).resolve(file)), true);
+                compare(NightManifest.YESTERDAY, file, yesterday.jobs().getFirst());
                 out.println("yesterday's " + file + ", not counted: "
                         + yesterday.usage().describe());
             }
@@ -94,7 +94,7 @@ public final class NightBench {
         switch (job) {
             case CheckRun.Unanswered unanswered -> audit.unanswered(model, unanswered);
             case Answered answered -> {
-                Answer answer = answered.answer();
+                ComparedAnswer answer = answered.answer();
                 Optional<Boolean> agreement = saved.find(model)
                         .map(answer::agreesWith)
                         .or(() -> saved.find(folder + "/" + ModelFiles.MAIN).map(whole -> isPartOf(answer, whole)));
@@ -105,7 +105,7 @@ public final class NightBench {
     }
 
     /** A line has the same answers with and without the other classes; only the standby configuration differs. */
-    private boolean isPartOf(Answer oneClass, Answer whole) {
+    private boolean isPartOf(ComparedAnswer oneClass, ComparedAnswer whole) {
         return oneClass.configurations().stream()
                 .filter(verdict -> manifest.classOf(verdict.name()).isPresent())
                 .allMatch(whole::includes);

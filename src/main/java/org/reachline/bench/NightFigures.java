@@ -9,11 +9,11 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.reachline.bench.CheckRun.Answered;
 import org.reachline.check.JobWork;
-import org.reachline.generate.Manifest;
+import org.reachline.generate.NightManifest;
 import org.reachline.generate.plant.LineClass;
 
 /** What the answered revisions of a night add up to. */
-record NightFigures(List<Answered> revisions, Manifest manifest) {
+record NightFigures(List<Answered> revisions, NightManifest manifest) {
     List<String> describe() {
         return revisions.isEmpty() ? List.of() : List.of(times(), firstCounterexample(), states(), work());
     }
@@ -50,7 +50,7 @@ record NightFigures(List<Answered> revisions, Manifest manifest) {
     private String states() {
         Map<LineClass, Double> byClass = new TreeMap<>();
         for (Answered revision : revisions) {
-            for (Answer.Verdict verdict : revision.answer().configurations()) {
+            for (ComparedAnswer.Verdict verdict : revision.answer().configurations()) {
                 manifest.classOf(verdict.name())
                         .ifPresent(lineClass ->
                                 byClass.merge(lineClass, verdict.states().doubleValue(), Double::sum));

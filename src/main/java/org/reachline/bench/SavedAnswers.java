@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class SavedAnswers {
     private static final int VERSION = 1;
 
-    private final Map<String, Answer> byModel = new HashMap<>();
+    private final Map<String, ComparedAnswer> byModel = new HashMap<>();
     private final @Nullable Path saveTo;
 
     private SavedAnswers(@Nullable Path saveTo) {
@@ -38,28 +38,29 @@ public final class SavedAnswers {
             return answers;
         }
         for (String line : Files.readAllLines(file)) {
-            JsonNode saved = Answer.JSON.readTree(line);
+            JsonNode saved = ComparedAnswer.JSON.readTree(line);
             checkArgument(saved.path("version").asInt(VERSION) == VERSION, "%s is not of version %s", file, VERSION);
             if (saved.hasNonNull("states")) {
-                answers.byModel.putIfAbsent(saved.path("model").asText(), Answer.JSON.treeToValue(saved, Answer.class));
+                answers.byModel.putIfAbsent(
+                        saved.path("model").asText(), ComparedAnswer.JSON.treeToValue(saved, ComparedAnswer.class));
             }
         }
         return answers;
     }
 
-    Optional<Answer> find(String model) {
+    Optional<ComparedAnswer> find(String model) {
         return Optional.ofNullable(byModel.get(model));
     }
 
     /** Saves the answer if saving is on and there is none for this model yet. */
-    void offer(String model, Answer answer, String source) throws IOException {
+    void offer(String model, ComparedAnswer answer, String source) throws IOException {
         if (saveTo != null && byModel.putIfAbsent(model, answer) == null) {
-            ObjectNode line = Answer.JSON
+            ObjectNode line = ComparedAnswer.JSON
                     .createObjectNode()
                     .put("version", VERSION)
                     .put("model", model)
                     .put("source", source);
-            line.setAll(Answer.JSON.<ObjectNode>valueToTree(answer));
+            line.setAll(ComparedAnswer.JSON.<ObjectNode>valueToTree(answer));
             Files.writeString(saveTo, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         }
     }

@@ -97,7 +97,7 @@ final class Testbed implements AutoCloseable {
         if (listing.exitCode() != 0) {
             return List.of();
         }
-        return Answer.JSON.readTree(listing.text()).findValues("pid").stream()
+        return ComparedAnswer.JSON.readTree(listing.text()).findValues("pid").stream()
                 .filter(JsonNode::isNumber)
                 .flatMap(pid -> ProcessHandle.of(pid.asLong()).stream())
                 .toList();

@@ -17,7 +17,7 @@ import org.reachline.cluster.node.Node;
 import org.reachline.cluster.process.LocalCluster;
 import org.reachline.cluster.process.NodeProcess;
 import org.reachline.report.Json;
-import org.reachline.report.Table;
+import org.reachline.report.TextTable;
 import org.reachline.report.Words;
 import org.reachline.transport.Peer;
 import org.reachline.web.ClusterClient;
@@ -78,7 +78,7 @@ final class ClusterCommand {
     void ps(@Mixin Folder folder, @Option(names = "--json", description = "Print one JSON array.") boolean json)
             throws IOException {
         List<NodeProcess> nodes = folder.cluster().ps();
-        Table table = new Table("Node", ">Process", "Catalog", "Folder");
+        TextTable table = new TextTable("Node", ">Process", "Catalog", "Folder");
         nodes.forEach(node ->
                 table.add(node.name(), Objects.toString(node.pid(), "down"), node.catalog() ? "yes" : "", node.data()));
         out().println(json ? Json.write(nodes) : String.join("\n", table.lines()));

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.CountConverter;
 import org.reachline.generate.Generator;
 import org.reachline.generate.LineBrief;
-import org.reachline.generate.Manifest;
-import org.reachline.generate.plant.Layout;
+import org.reachline.generate.NightManifest;
 import org.reachline.generate.plant.LineClass;
 import org.reachline.generate.plant.Pace;
+import org.reachline.generate.plant.RouteShape;
 import org.reachline.generate.text.ModelFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,7 +64,7 @@ final class GenerateCommand {
                 names = "--layout",
                 paramLabel = "LAYOUT",
                 description = "chain, robot, ring or reentrant. Default: one that fits the class.")
-        private @Nullable Layout layout;
+        private @Nullable RouteShape layout;
 
         @Option(
                 names = "--modes",
@@ -96,7 +96,7 @@ final class GenerateCommand {
             @Mixin Seed seed,
             @Mixin Output output)
             throws IOException {
-        for (Manifest.Entry entry : Generator.line(shape.brief(seed.value), states, seed.value, output.folder)) {
+        for (NightManifest.Entry entry : Generator.line(shape.brief(seed.value), states, seed.value, output.folder)) {
             note("%s: about %.2g states", entry.name(), (double) entry.states());
         }
         print(output.folder.resolve(ModelFiles.MAIN));
@@ -116,8 +116,8 @@ final class GenerateCommand {
             @Mixin Seed seed,
             @Mixin Output output)
             throws IOException {
-        Manifest manifest = Generator.night(largest, revisions, seed.value, output.folder);
-        Manifest.Totals totals = manifest.totals();
+        NightManifest manifest = Generator.night(largest, revisions, seed.value, output.folder);
+        NightManifest.Totals totals = manifest.totals();
         note(
                 "%d revisions of %d configurations and a standby one: about %.2g states, %.0f%% of them in configurations that changed",
                 revisions,

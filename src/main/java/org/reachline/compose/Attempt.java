@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
-import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
@@ -46,13 +46,14 @@ final class Attempt {
     }
 
     /** Returns an outcome whose work holds only the explored states. */
-    Outcome run(Task task, boolean upsideDown, Layout.Observer observer) {
+    Outcome run(Task task, boolean upsideDown, LevelLayout.Observer observer) {
         Tuning tuning = workshop.tuning();
         try (meter) {
-            List<Layout> layouts = Layout.of(task.model(), workshop.spaces(), tuning.grain(), meter, observer);
+            List<LevelLayout> layouts =
+                    LevelLayout.of(task.model(), workshop.spaces(), tuning.grain(), meter, observer);
             SymbolicTask symbolic = new SymbolicTask(
                     task,
-                    upsideDown ? layouts.stream().map(Layout::reversed).toList() : layouts,
+                    upsideDown ? layouts.stream().map(LevelLayout::reversed).toList() : layouts,
                     new Forest(meter, tuning.tidyBytes()));
             Reachability reachability = new Reachability(symbolic);
             searching = reachability;

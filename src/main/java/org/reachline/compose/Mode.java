@@ -3,7 +3,7 @@ package org.reachline.compose;
 import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Saturation;
-import org.reachline.compose.layout.Layout;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.compose.relation.Dynamics;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
@@ -17,7 +17,7 @@ import org.reachline.model.Configuration;
 record Mode(
         int index,
         Configuration configuration,
-        Layout layout,
+        LevelLayout layout,
         Dynamics dynamics,
         Saturation saturation,
         BackwardSaturation backward,

@@ -11,7 +11,7 @@ import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.diagram.Saturation;
-import org.reachline.compose.layout.Layout;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.compose.relation.Carry;
 import org.reachline.compose.relation.Dynamics;
 import org.reachline.compose.relation.FormulaFilters;
@@ -30,14 +30,14 @@ final class SymbolicTask {
     final List<Mode> modes = new ArrayList<>();
     final List<Passage> passages = new ArrayList<>();
 
-    SymbolicTask(Task task, List<Layout> layouts, Forest forest) {
+    SymbolicTask(Task task, List<LevelLayout> layouts, Forest forest) {
         this.forest = forest;
         images = new Images(forest);
         counter = new Counter(forest);
         relations = new Relations(forest);
         entries = task.entries();
         Model model = task.model();
-        for (Layout layout : layouts) {
+        for (LevelLayout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());
             Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, forest.meter);
             Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());

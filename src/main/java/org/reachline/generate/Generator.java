@@ -21,18 +21,19 @@ public final class Generator {
     private Generator() {}
 
     /** Writes one line of about {@code states} states in all, and returns its configurations. */
-    public static List<Manifest.Entry> line(LineBrief brief, long states, long seed, Path folder) throws IOException {
+    public static List<NightManifest.Entry> line(LineBrief brief, long states, long seed, Path folder)
+            throws IOException {
         checkArgument(states <= MOST_STATES, "a model has at most 1e12 states");
         requireEmpty(folder);
         Random random = Draws.seeded(seed);
         Library library = LibraryDesigner.design(random);
         Line line = new LineDesigner(library, random).withTotal(brief, (double) states);
         ModelFiles.ofLine(line, library).writeTo(folder);
-        return Manifest.Entry.of(line, library);
+        return NightManifest.Entry.of(line, library);
     }
 
     /** Writes yesterday's model, whose largest configuration has about {@code largest} states, and its revisions. */
-    public static Manifest night(long largest, int revisions, long seed, Path folder) throws IOException {
+    public static NightManifest night(long largest, int revisions, long seed, Path folder) throws IOException {
         checkArgument(largest <= MOST_STATES, "a configuration has at most 1e12 states");
         checkArgument(revisions >= 1 && revisions <= MOST_REVISIONS, "a night has 1 to %s revisions", MOST_REVISIONS);
         requireEmpty(folder);

@@ -8,11 +8,11 @@ import java.util.function.ToDoubleFunction;
 import org.reachline.generate.plant.Equipment;
 import org.reachline.generate.plant.GrowthModel;
 import org.reachline.generate.plant.Kind;
-import org.reachline.generate.plant.Layout;
 import org.reachline.generate.plant.Library;
 import org.reachline.generate.plant.Line;
 import org.reachline.generate.plant.Mode;
 import org.reachline.generate.plant.Pace;
+import org.reachline.generate.plant.RouteShape;
 import org.reachline.generate.plant.Stage;
 
 /** Draws many lines that fit a brief and keeps the one whose estimated size is nearest to what is wanted. */
@@ -67,7 +67,7 @@ final class LineDesigner {
 
     private Mode drawMode(LineBrief brief, String name, Stage station) {
         int choice = random.nextInt(3);
-        boolean mayBypass = brief.layout() == Layout.CHAIN || brief.layout() == Layout.RING;
+        boolean mayBypass = brief.layout() == RouteShape.CHAIN || brief.layout() == RouteShape.RING;
         if (choice == 0 && mayBypass) {
             return new Mode.Bypassed(name, station.instance());
         }

@@ -29,14 +29,14 @@ final class NightLedger {
     private final Set<Meaning> yesterday = new HashSet<>();
     private final Set<Meaning> seen = new HashSet<>();
     private final Map<Meaning, DoubleSummaryStatistics> estimates = new HashMap<>();
-    private Manifest.Totals totals = new Manifest.Totals(0, 0, 0);
+    private NightManifest.Totals totals = new NightManifest.Totals(0, 0, 0);
 
     NightLedger(Plant plant) {
         plant.lines().forEach(line -> yesterday.add(new Meaning(line, plant)));
         seen.addAll(yesterday);
     }
 
-    Manifest.Totals totals() {
+    NightManifest.Totals totals() {
         return totals;
     }
 
@@ -54,7 +54,7 @@ final class NightLedger {
 
     /** Tells whether the revision brings something new and keeps the night near its shares, or moves it there. */
     boolean suits(Plant plant) {
-        Manifest.Totals added = measure(plant);
+        NightManifest.Totals added = measure(plant);
         double leeway = added.states() / 2.0;
         boolean tooLittleNew = lackOfNew(totals.plus(added)) > leeway && lackOfNew(added) > 0;
         boolean tooMuchChanged = excessOfChanged(totals.plus(added)) > leeway && excessOfChanged(added) > 0;
@@ -66,12 +66,12 @@ final class NightLedger {
         plant.lines().forEach(line -> seen.add(new Meaning(line, plant)));
     }
 
-    private Manifest.Totals measure(Plant plant) {
-        Manifest.Totals sum = new Manifest.Totals(0, 0, 0);
+    private NightManifest.Totals measure(Plant plant) {
+        NightManifest.Totals sum = new NightManifest.Totals(0, 0, 0);
         for (Line line : plant.lines()) {
             Meaning meaning = new Meaning(line, plant);
             long states = Math.round(sizes(meaning, plant).getSum());
-            sum = sum.plus(new Manifest.Totals(
+            sum = sum.plus(new NightManifest.Totals(
                     states, yesterday.contains(meaning) ? 0 : states, seen.contains(meaning) ? 0 : states));
         }
         return sum;
@@ -81,11 +81,11 @@ final class NightLedger {
         return estimates.computeIfAbsent(meaning, _ -> GrowthModel.states(meaning.line(), plant.library()));
     }
 
-    private static double lackOfNew(Manifest.Totals totals) {
+    private static double lackOfNew(NightManifest.Totals totals) {
         return LEAST_NEW_SHARE * totals.states() - totals.newStates();
     }
 
-    private static double excessOfChanged(Manifest.Totals totals) {
+    private static double excessOfChanged(NightManifest.Totals totals) {
         return totals.changedStates() - MOST_CHANGED_SHARE * totals.states();
     }
 }

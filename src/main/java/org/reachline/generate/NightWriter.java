@@ -48,15 +48,15 @@ final class NightWriter {
         this.largest = largest;
         random = Draws.seeded(seed);
         Plant plant = new PlantDesigner((double) largest, random).design();
-        yesterday = new Draft(Manifest.YESTERDAY, plant, "", null);
+        yesterday = new Draft(NightManifest.YESTERDAY, plant, "", null);
         editor = new Editor(plant, random);
         ledger = new NightLedger(plant);
         sizeLimit = MOST_GROWTH * ledger.largestOf(plant);
     }
 
-    Manifest write(int count, Path night) throws IOException {
+    NightManifest write(int count, Path night) throws IOException {
         ModelFiles.ofPlant(yesterday.plant()).writeTo(night.resolve(yesterday.folder()));
-        List<Manifest.Revision> revisions = new ArrayList<>();
+        List<NightManifest.Revision> revisions = new ArrayList<>();
         for (int number = 1; number <= count; number++) {
             int owner = random.nextInt(1, ENGINEERS + 1);
             Step step = nextStep(lastByOwner.getOrDefault(owner, yesterday));
@@ -66,7 +66,7 @@ final class NightWriter {
             lastByOwner.put(owner, new Draft(folder, plant, edit.subject(), step.parent()));
             ledger.add(plant);
             ModelFiles.ofPlant(plant).writeTo(night.resolve(folder));
-            revisions.add(new Manifest.Revision(
+            revisions.add(new NightManifest.Revision(
                     folder,
                     String.format(Locale.ROOT, "engineer%03d", owner),
                     step.parent().folder(),
@@ -75,8 +75,13 @@ final class NightWriter {
                     edit.description(),
                     entries(plant, line -> ledger.isChanged(line, plant))));
         }
-        Manifest manifest = new Manifest(
-                Manifest.VERSION, seed, largest, ledger.totals(), entries(yesterday.plant(), _ -> true), revisions);
+        NightManifest manifest = new NightManifest(
+                NightManifest.VERSION,
+                seed,
+                largest,
+                ledger.totals(),
+                entries(yesterday.plant(), _ -> true),
+                revisions);
         manifest.write(night);
         return manifest;
     }
@@ -100,10 +105,10 @@ final class NightWriter {
         }
     }
 
-    private static List<Manifest.Entry> entries(Plant plant, Predicate<Line> wanted) {
+    private static List<NightManifest.Entry> entries(Plant plant, Predicate<Line> wanted) {
         return plant.lines().stream()
                 .filter(wanted)
-                .flatMap(line -> Manifest.Entry.of(line, plant.library()).stream())
+                .flatMap(line -> NightManifest.Entry.of(line, plant.library()).stream())
                 .toList();
     }
 }

@@ -7,9 +7,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.reachline.generate.plant.Equipment;
 import org.reachline.generate.plant.Kind;
-import org.reachline.generate.plant.Layout;
 import org.reachline.generate.plant.Library;
 import org.reachline.generate.plant.Pace;
+import org.reachline.generate.plant.RouteShape;
 import org.reachline.generate.plant.Stage;
 
 /** Draws routes of one pace from the library. */
@@ -28,11 +28,11 @@ final class RouteDesigner {
         this.random = random;
     }
 
-    static int fewestStations(Layout layout) {
-        return layout == Layout.CHAIN ? 1 : SHORTEST_LOOP;
+    static int fewestStations(RouteShape layout) {
+        return layout == RouteShape.CHAIN ? 1 : SHORTEST_LOOP;
     }
 
-    List<Stage> draw(Layout layout, int stations) {
+    List<Stage> draw(RouteShape layout, int stations) {
         List<Stage> route = new ArrayList<>();
         route.add(gear("feeder", Kind.FEEDER));
         List<Equipment> choices = Draws.shuffled(library.select(pace, Kind::isStation), random);

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Location;
@@ -17,7 +17,7 @@ import org.reachline.model.Location;
 final class ImportWalk {
     private final Importer importer;
     private final BiFunction<String, byte[], List<Declaration>> parser;
-    private final Budget textBytes = new Budget(Limit.TEXT_BYTES);
+    private final LimitedTotal textBytes = new LimitedTotal(Limit.TEXT_BYTES);
 
     /** Finds the file that an import means, or throws {@link ModelException}. Equal names mean the same file. */
     interface Importer {

@@ -11,8 +11,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Location;
@@ -25,7 +25,7 @@ final class SourceCollector {
     private final Map<String, String> links = new HashMap<>();
     private final Map<String, Path> pathsByName = new HashMap<>();
     private final Map<Path, SourceFile> filesByIdentity = new HashMap<>();
-    private final Budget storedBytes = new Budget(Limit.STORED_BYTES);
+    private final LimitedTotal storedBytes = new LimitedTotal(Limit.STORED_BYTES);
 
     Sources collect(Path path) {
         SourceFile main;

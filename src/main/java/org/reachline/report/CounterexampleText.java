@@ -29,7 +29,7 @@ final class CounterexampleText {
 
     static List<String> lines(Model model, Counterexample counterexample) {
         int resumeAt = counterexample.trace().size() - LAST_STEPS;
-        Table table = new Table(">Step", ">Time", "Fired", "Places changed");
+        TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
         Playback.End end = new Playback(model).play(counterexample, step -> {
             if (step.number() > resumeAt || step.number() <= FIRST_STEPS) {
                 addRows(table, model, step);
@@ -52,7 +52,7 @@ final class CounterexampleText {
         return lines;
     }
 
-    private static void addRows(Table table, Model model, Step step) {
+    private static void addRows(TextTable table, Model model, Step step) {
         List<String> changes = step.number() == 0
                 ? List.of(Words.some(Markings.describe(model, step.after())))
                 : step.changes(model).stream().map(Markings::describe).toList();

@@ -7,7 +7,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import org.reachline.warning.Waiting;
+import org.reachline.warning.Standstill;
 
 /** Says what is wrong with the last state of a counterexample. */
 public final class Endings {
@@ -26,7 +26,7 @@ public final class Endings {
     public static List<String> explain(Model model, Counterexample counterexample, State end) {
         return switch (counterexample.kind()) {
             case DEADLOCK ->
-                Waiting.at(model, end).stream()
+                Standstill.at(model, end).stream()
                         .flatMap(waiting -> waiting.reasons().stream().map(reason -> under(waiting.instance(), reason)))
                         .toList();
             case INVARIANT -> {

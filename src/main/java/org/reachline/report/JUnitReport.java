@@ -88,7 +88,7 @@ public final class JUnitReport {
     private static Case caseOf(ConfigurationResult row, Supplier<Model> model) {
         Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
         Mark mark = row.counterexamples().isEmpty() ? unlessFailed : Mark.FAILURE;
-        return new Case(row.name(), mark, Verdicts.of(row), tell(row.counterexamples(), model));
+        return new Case(row.name(), mark, VerdictText.of(row), tell(row.counterexamples(), model));
     }
 
     private static String tell(List<Counterexample> counterexamples, Supplier<Model> model) {

@@ -33,8 +33,8 @@ public final class StatusReport {
     }
 
     private static List<String> nodes(ClusterStatus status) {
-        Table table =
-                new Table("Node", "Machine", "Address", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
+        TextTable table =
+                new TextTable("Node", "Machine", "Address", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
         Set<String> silent = new TreeSet<>(status.catalog());
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             Peer peer = node.peer();
@@ -53,7 +53,7 @@ public final class StatusReport {
     }
 
     private static List<String> jobs(List<JobSummary> jobs) {
-        Table table = new Table("Job", "Model", "Owner", "Status", ">States");
+        TextTable table = new TextTable("Job", "Model", "Owner", "Status", ">States");
         for (JobSummary job : jobs) {
             long failing = job.verdicts().stream()
                     .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())

@@ -55,17 +55,17 @@ public final class TextReport {
     }
 
     private void addComplete(Result.Complete result) {
-        lines.add(result.model() + ": " + Verdicts.of(result));
+        lines.add(result.model() + ": " + VerdictText.of(result));
         String edges = result.edges() == null ? "" : ", " + Words.count(result.edges(), "edge");
         lines.add("  " + Words.count(result.states(), "state") + edges + ", " + work(result.work()));
         lines.add("");
-        Table table = new Table("Configuration", ">States", ">Edges", "Verdict", "Answer");
+        TextTable table = new TextTable("Configuration", ">States", ">Edges", "Verdict", "Answer");
         for (ConfigurationResult row : result.configurations()) {
             table.add(
                     row.name(),
                     Words.number(row.states()),
                     row.edges() == null ? "-" : Words.number(row.edges()),
-                    Verdicts.of(row),
+                    VerdictText.of(row),
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));

@@ -80,7 +80,7 @@ public final class GrowingSpace {
                 .filter(index ->
                         possible.get(index) && net.transitions().get(index).enabled(state))
                 .toList();
-        List<Action> found = new StepSearch(net, state, candidates).actions();
+        List<Action> found = new ActionSearch(net, state, candidates).actions();
         int[] moves = new int[2 * found.size()];
         for (int index = 0; index < found.size(); index++) {
             moves[2 * index] = intern(found.get(index), actions, actionNumbers);

@@ -32,7 +32,7 @@ record Obstacles(Configuration configuration, State state) {
                     .map(this::name)
                     .toList();
             return List.of(
-                    marked.isEmpty() ? "it holds no tokens" : "no transition takes from " + Words.list(marked, "or"));
+                    marked.isEmpty() ? "it holds no tokens" : "no transition takes from " + Phrases.list(marked, "or"));
         }
         List<String> reasons = new ArrayList<>(
                 nearest.stream().limit(MOST_ITEMS).map(this::explain).toList());
@@ -68,7 +68,7 @@ record Obstacles(Configuration configuration, State state) {
                 + missed.orElse(
                         needs.isEmpty()
                                 ? "needs its intervals to be open together, and they never are"
-                                : "waits for " + Words.list(needs, "and"));
+                                : "waits for " + Phrases.list(needs, "and"));
     }
 
     private String condition(Transition.Test test) {
@@ -87,7 +87,7 @@ record Obstacles(Configuration configuration, State state) {
         List<String> names = drivers.stream()
                 .map(driver -> configuration.transitions().get(driver).name())
                 .toList();
-        return names.isEmpty() ? "an event input that is not connected" : "an event from " + Words.list(names, "or");
+        return names.isEmpty() ? "an event input that is not connected" : "an event from " + Phrases.list(names, "or");
     }
 
     private String tokensIn(int count, int place) {

@@ -82,7 +82,7 @@ public final class Warnings {
                 "input %s is unconnected in %s, so it %s"
                         .formatted(
                                 input.path(),
-                                Words.list(names, "and"),
+                                Phrases.list(names, "and"),
                                 input.event() ? "never occurs" : "is always false"));
     }
 
@@ -122,7 +122,7 @@ public final class Warnings {
                                 + (entry.getValue().size() == 1
                                         ? ""
                                         : ", nor does "
-                                                + Words.list(
+                                                + Phrases.list(
                                                         entry.getValue()
                                                                 .subList(
                                                                         1,

@@ -49,7 +49,8 @@ final class ZeroTimeCycles {
                 first.location(),
                 "the cycle of %s takes no time, and freezes every timer in %s while it runs"
                         .formatted(
-                                Words.list(cycle.stream().map(Transition::name).toList(), "and"),
-                                Words.list(configurations, "and")));
+                                Phrases.list(
+                                        cycle.stream().map(Transition::name).toList(), "and"),
+                                Phrases.list(configurations, "and")));
     }
 }

@@ -25,7 +25,7 @@ import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
 import org.reachline.report.Timeline;
-import org.reachline.report.Verdicts;
+import org.reachline.report.VerdictText;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +92,7 @@ final class ApiRoutes {
     }
 
     private Timeline timeline(Context context) {
-        List<Counterexample> found = Verdicts.counterexamples(
+        List<Counterexample> found = VerdictText.counterexamples(
                 jobs.result(job(context), Duration.ZERO).join());
         int index = number(context, "counterexample", 0, Integer.MAX_VALUE);
         if (index >= found.size()) {

@@ -35,18 +35,18 @@ final class GeneratorTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aNightHasTheFixedMix(long seed) throws IOException {
-        Manifest manifest = Generator.night(LARGEST, REVISIONS, seed, folder);
+        NightManifest manifest = Generator.night(LARGEST, REVISIONS, seed, folder);
 
-        List<Manifest.Entry> entries = manifest.configurations();
-        Manifest.Totals totals = manifest.totals();
-        assertThat(Manifest.read(folder)).isEqualTo(manifest);
+        List<NightManifest.Entry> entries = manifest.configurations();
+        NightManifest.Totals totals = manifest.totals();
+        assertThat(NightManifest.read(folder)).isEqualTo(manifest);
         assertThat(totals.states() * 300.0 / REVISIONS).isBetween(1.8e12, 2.2e12);
         assertThat((double) totals.changedStates() / totals.states()).isBetween(0.25, 0.5);
         assertThat((double) totals.newStates() / totals.states()).isBetween(0.25, 0.5);
-        assertThat(entries.stream().mapToLong(Manifest.Entry::states).max().orElseThrow())
+        assertThat(entries.stream().mapToLong(NightManifest.Entry::states).max().orElseThrow())
                 .isCloseTo(LARGEST, within(LARGEST / 10));
         assertThat(manifest.revisions())
-                .flatMap(Manifest.Revision::changed)
+                .flatMap(NightManifest.Revision::changed)
                 .allMatch(entry -> entry.states() < LARGEST * 3 / 2);
         for (LineClass lineClass : LineClass.values()) {
             double share =
@@ -54,7 +54,7 @@ final class GeneratorTest {
             assertThat(share).isCloseTo(lineClass.stateShare(), within(0.03));
         }
         Collection<Long> cycles = entries.stream()
-                .collect(Collectors.groupingBy(Manifest.Entry::line, Collectors.counting()))
+                .collect(Collectors.groupingBy(NightManifest.Entry::line, Collectors.counting()))
                 .values();
         assertThat(cycles).allMatch(modes -> modes <= 5);
         assertThat(cycles.stream()
@@ -66,9 +66,9 @@ final class GeneratorTest {
 
     @Test
     void everyRevisionIsAValidModelThatDiffersFromItsParent() throws IOException {
-        Manifest manifest = Generator.night(LARGEST, REVISIONS, 4, folder);
+        NightManifest manifest = Generator.night(LARGEST, REVISIONS, 4, folder);
 
-        for (Manifest.Revision revision : manifest.revisions()) {
+        for (NightManifest.Revision revision : manifest.revisions()) {
             Path files = folder.resolve(revision.folder());
             assertThat(ModelReader.read(files.resolve(ModelFiles.MAIN)).configurations())
                     .hasSize(40);
@@ -114,7 +114,7 @@ final class GeneratorTest {
         assertThat(mine).hasContent("mine");
     }
 
-    private static double states(Stream<Manifest.Entry> entries) {
+    private static double states(Stream<NightManifest.Entry> entries) {
         return entries.mapToDouble(entry -> (double) entry.states()).sum();
     }
 

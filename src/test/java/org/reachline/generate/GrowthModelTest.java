@@ -12,13 +12,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.generate.plant.Equipment;
 import org.reachline.generate.plant.Kind;
-import org.reachline.generate.plant.Layout;
 import org.reachline.generate.plant.Library;
 import org.reachline.generate.plant.Line;
 import org.reachline.generate.plant.LineClass;
 import org.reachline.generate.plant.Mode;
 import org.reachline.generate.plant.Option;
 import org.reachline.generate.plant.Pace;
+import org.reachline.generate.plant.RouteShape;
 import org.reachline.generate.plant.Stage;
 import org.reachline.generate.text.ModelFiles;
 import org.reachline.language.ModelReader;
@@ -41,7 +41,7 @@ final class GrowthModelTest {
         "LONG, CHAIN, 1"
     })
     void aLineIsSoundEntersEveryModeAndHasAboutTheRequestedSize(
-            Pace pace, Layout layout, int modes, @TempDir Path folder) throws IOException {
+            Pace pace, RouteShape layout, int modes, @TempDir Path folder) throws IOException {
         Generator.line(new LineBrief("Line", pace, layout, modes), 10_000, 1, folder);
 
         Outcome outcome = PlainExplorer.explore(ModelReader.read(folder.resolve(ModelFiles.MAIN)));
@@ -64,7 +64,7 @@ final class GrowthModelTest {
         Random random = Draws.seeded(1);
         Library library = LibraryDesigner.design(random);
         Equipment plain = library.select(Pace.UNTIMED, kind::equals).getFirst();
-        List<Stage> route = new RouteDesigner(library, Pace.UNTIMED, random).draw(Layout.REENTRANT, 2);
+        List<Stage> route = new RouteDesigner(library, Pace.UNTIMED, random).draw(RouteShape.REENTRANT, 2);
         if (kind.isStation()) {
             route.add(1, new Stage("subject", plain.name(), 0, 0));
         }

@@ -110,10 +110,10 @@ class WarningsTest {
                         interpreter.initial(),
                         PlainExplorer.explore(model).witnesses().getFirst().moves())
                 .end();
-        assertThat(Waiting.at(model, end))
+        assertThat(Standstill.at(model, end))
                 .containsExactly(
-                        new Waiting("ctl", List.of("no transition takes from ctl.worn")),
-                        new Waiting("cyl", List.of("cyl.back waits for an event from ctl.release")));
+                        new Standstill("ctl", List.of("no transition takes from ctl.worn")),
+                        new Standstill("cyl", List.of("cyl.back waits for an event from ctl.release")));
     }
 
     @Test
@@ -122,7 +122,7 @@ class WarningsTest {
                 module M { input condition c place a = 1, b transition t : a + 2 * b -> when c and not a }
                 configuration C { instance m : M }
                 """);
-        assertThat(Waiting.at(model, State.declared(model, 0)).getFirst().reasons())
+        assertThat(Standstill.at(model, State.declared(model, 0)).getFirst().reasons())
                 .containsExactly(
                         "m.t waits for 2 tokens in m.b, a condition input that is not connected and m.a to be empty");
     }

@@ -26,7 +26,7 @@ import org.reachline.task.Witness;
  */
 final class Agenda {
     private final Model model;
-    private final Groups groups;
+    private final KeepGroups groups;
     private final Interpreter interpreter;
     private final Routes routes;
 
@@ -49,14 +49,14 @@ final class Agenda {
 
     Agenda(Model model) {
         this.model = model;
-        groups = new Groups(model);
+        groups = new KeepGroups(model);
         interpreter = new Interpreter(model);
         routes = new Routes(model);
         possible = groups.possibleEntries(neverTaken);
     }
 
-    Part cut(Set<Integer> entries) {
-        return Part.cut(model, groups, entries);
+    ModelPart cut(Set<Integer> entries) {
+        return ModelPart.cut(model, groups, entries);
     }
 
     Counterexamples counterexamples() {
@@ -71,7 +71,7 @@ final class Agenda {
         }
     }
 
-    void failed(Part part, String error) {
+    void failed(ModelPart part, String error) {
         failures.put(part.entries(), error);
     }
 

@@ -27,13 +27,13 @@ final class ExitProbe {
     private static final int STEPS_PER_SWITCH = 8;
 
     private final Model model;
-    private final Groups groups;
+    private final KeepGroups groups;
     private final Interpreter interpreter;
     private final SplittableRandom random = new SplittableRandom(0);
     private final List<Witness> found = new ArrayList<>();
     private int edges;
 
-    ExitProbe(Model model, Groups groups, Interpreter interpreter) {
+    ExitProbe(Model model, KeepGroups groups, Interpreter interpreter) {
         this.model = model;
         this.groups = groups;
         this.interpreter = interpreter;

@@ -127,7 +127,7 @@ final class JobDriver implements Job {
         }
     }
 
-    private TaskRun launch(Part part) {
+    private TaskRun launch(ModelPart part) {
         TaskRun run = runner.start(part.canonical().bytes(), options);
         underWay.put(part.entries(), run);
         var _ = run.answer()
@@ -145,7 +145,7 @@ final class JobDriver implements Job {
         return run;
     }
 
-    private String describe(Part part, Throwable failure) {
+    private String describe(ModelPart part, Throwable failure) {
         List<String> names = part.configurations().stream()
                 .map(index -> parsed.model().configurations().get(index).name())
                 .toList();

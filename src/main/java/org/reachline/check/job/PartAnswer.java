@@ -13,7 +13,7 @@ import org.reachline.task.Share;
 import org.reachline.task.Witness;
 
 /** The answer for a part. The shares and witnesses use the indexes of the whole model. */
-record PartAnswer(Part part, Answer answer, Map<Integer, Share> shares, List<Witness> witnesses) {
+record PartAnswer(ModelPart part, Answer answer, Map<Integer, Share> shares, List<Witness> witnesses) {
     boolean complete() {
         return answer.outcome().complete();
     }

@@ -1,7 +1,7 @@
 package org.reachline.cli.exit;
 
 import org.reachline.check.Result;
-import org.reachline.report.Verdicts;
+import org.reachline.report.VerdictText;
 
 /** The exit codes that scripts rely on. With several models, the highest counts. */
 public final class ExitCode {
@@ -14,7 +14,7 @@ public final class ExitCode {
 
     public static int of(Result result) {
         return switch (result.status()) {
-            case COMPLETE, STOPPED -> Verdicts.counterexamples(result).isEmpty() ? CLEAN : FOUND;
+            case COMPLETE, STOPPED -> VerdictText.counterexamples(result).isEmpty() ? CLEAN : FOUND;
             case INVALID -> BAD_INPUT;
             case QUEUED, RUNNING, REFUSED, FAILED, CANCELLED -> NO_VERDICT;
         };

@@ -10,7 +10,7 @@ import java.util.Set;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
 import org.reachline.report.Json;
-import org.reachline.report.Verdicts;
+import org.reachline.report.VerdictText;
 
 /** Writes counterexamples as files that {@code replay} reads, each under a name of its own, all inside one folder. */
 final class TraceFolder {
@@ -26,7 +26,7 @@ final class TraceFolder {
 
     void write(Result result) throws IOException {
         String model = result.model().replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
-        for (Counterexample found : Verdicts.counterexamples(result)) {
+        for (Counterexample found : VerdictText.counterexamples(result)) {
             String finding = found.invariant() == null ? "deadlock" : "invariant-" + found.invariant();
             String stem = part(model) + "." + part(found.configuration()) + "." + part(finding);
             String name = stem;

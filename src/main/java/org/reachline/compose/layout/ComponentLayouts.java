@@ -65,7 +65,7 @@ final class ComponentLayouts {
     }
 
     /** Returns a layout for each configuration. */
-    List<Layout> layouts(Layout.Observer observer) {
+    List<LevelLayout> layouts(LevelLayout.Observer observer) {
         List<Integer> configurations =
                 IntStream.range(0, model.configurations().size()).boxed().toList();
         Hypergraph graph = new Hypergraph(
@@ -127,7 +127,7 @@ final class ComponentLayouts {
         return new Hypergraph.Layer(present.keySet(), signals);
     }
 
-    private Layout layout(int configuration, int[] order, Layout.Observer observer) {
+    private LevelLayout layout(int configuration, int[] order, LevelLayout.Observer observer) {
         List<ComponentLevel> levels = new ArrayList<>();
         for (int family : order) {
             for (Part part : families.get(family)) {
@@ -142,10 +142,10 @@ final class ComponentLayouts {
         }
         if (levels.isEmpty()) {
             levels.add(new ComponentLevel(cut(configuration, List.of()), Optional.empty(), ceiling, meter));
-        } else if (levels.size() > Layout.MAX_LEVELS) {
-            throw new SpaceLimitException("a configuration has more than " + Layout.MAX_LEVELS + " components");
+        } else if (levels.size() > LevelLayout.MAX_LEVELS) {
+            throw new SpaceLimitException("a configuration has more than " + LevelLayout.MAX_LEVELS + " components");
         }
-        return new Layout.OfComponents(levels);
+        return new LevelLayout.OfComponents(levels);
     }
 
     private Component cut(int configuration, List<Instance> instances) {

@@ -28,10 +28,10 @@ final class PlaceLayouts {
                 && Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0);
     }
 
-    static Layout of(Model model, Meter meter) {
+    static LevelLayout of(Model model, Meter meter) {
         Configuration net = model.configurations().getFirst();
-        if (net.places().size() > Layout.MAX_LEVELS) {
-            throw new SpaceLimitException("the net has more than " + Layout.MAX_LEVELS + " places");
+        if (net.places().size() > LevelLayout.MAX_LEVELS) {
+            throw new SpaceLimitException("the net has more than " + LevelLayout.MAX_LEVELS + " places");
         }
         List<int[]> edges =
                 net.transitions().stream().map(PlaceLayouts::touched).toList();
@@ -43,7 +43,7 @@ final class PlaceLayouts {
             Ints.reverse(order);
         }
         TokenCeiling ceiling = TokenCeiling.of(model);
-        return new Layout.OfPlaces(Arrays.stream(order)
+        return new LevelLayout.OfPlaces(Arrays.stream(order)
                 .mapToObj(place -> new PlaceLevel(place, net.places().get(place).tokens(), ceiling, meter))
                 .toList());
     }

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Reshaping;
-import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 
@@ -23,7 +23,7 @@ public final class Carry {
     private final Map<Integer, Reshaping.Carried> bySource = new TreeMap<>();
     private final Reshaping reshaping;
 
-    public Carry(Switch change, Layout source, Layout target, Forest forest) {
+    public Carry(Switch change, LevelLayout source, LevelLayout target, Forest forest) {
 
         Map<Integer, Integer> origins = new HashMap<>();
         change.kept().forEach(kept -> origins.put(kept.target(), kept.source()));

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.layout.Layout;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
 
@@ -25,14 +25,14 @@ import org.reachline.model.Rules;
  */
 public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Relation tick) {
     public static Dynamics of(
-            Configuration configuration, Rules rules, Layout layout, Relations relations, Meter meter) {
+            Configuration configuration, Rules rules, LevelLayout layout, Relations relations, Meter meter) {
         return switch (layout) {
-            case Layout.OfPlaces places ->
+            case LevelLayout.OfPlaces places ->
                 ofSteps(
                         new PlaceSteps(places.levels(), relations).byLevel(configuration),
                         Relation.IDENTITY,
                         relations);
-            case Layout.OfComponents components ->
+            case LevelLayout.OfComponents components ->
                 ofComponents(configuration, rules, new Wiring(configuration, components.levels()), relations, meter);
         };
     }

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.layout.Layout;
 import org.reachline.compose.layout.Level;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Formula;
 
 /**
@@ -26,7 +26,7 @@ public final class FormulaFilters {
 
     private record Rest(int level, Formula formula) {}
 
-    public FormulaFilters(Layout layout, Relations relations) {
+    public FormulaFilters(LevelLayout layout, Relations relations) {
         this.levels = layout.levels();
         this.relations = relations;
     }

@@ -23,7 +23,7 @@ final class JointMove {
     private final Wiring wiring;
     private final Relations relations;
     private final Constraints constraints;
-    private final Signals signals;
+    private final CrossingSignals signals;
     private final BitSet support;
     private final LocalMoves moves;
     private final int lastStart;
@@ -49,7 +49,7 @@ final class JointMove {
         this.wiring = wiring;
         this.relations = relations;
         this.constraints = constraints;
-        this.signals = new Signals(wiring, constraints, transitions);
+        this.signals = new CrossingSignals(wiring, constraints, transitions);
         this.support = support;
         this.moves = moves;
         this.lastStart = lastStart;

@@ -8,9 +8,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.encoding.hint.Hints;
 import org.reachline.encoding.hint.Ranking;
+import org.reachline.encoding.kernel.BitLayout;
 import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Kernel;
-import org.reachline.encoding.kernel.Layout;
 import org.reachline.encoding.kernel.PackedGraph;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.step.Net;
@@ -78,7 +78,7 @@ public final class FieldGraphs {
 
     private Packing pack(List<List<Field>> fields, int hintBits) {
         Frame frame = new Frame(hintBits, nets.size());
-        List<Layout> layouts = new ArrayList<>();
+        List<BitLayout> layouts = new ArrayList<>();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             layouts.add(new FieldLayout(nets.get(configuration), fields.get(configuration), frame.bits()));
         }

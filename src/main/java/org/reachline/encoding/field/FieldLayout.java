@@ -3,11 +3,11 @@ package org.reachline.encoding.field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.BitLayout;
 import org.reachline.encoding.kernel.Frame;
-import org.reachline.encoding.kernel.Layout;
 import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.step.Net;
 import org.reachline.encoding.structure.Basis;
 import org.reachline.model.State;
@@ -16,7 +16,7 @@ import org.reachline.model.State;
  * Packs a configuration's fields in the order given, each followed by one clock if any of its places is timed: at most
  * one of them is marked. Immutable.
  */
-final class FieldLayout implements Layout {
+final class FieldLayout implements BitLayout {
     private final Stored[] fields;
     private final Stored[] fieldsByPlace;
     private final int[] codes;
@@ -132,7 +132,7 @@ final class FieldLayout implements Layout {
     }
 
     @Override
-    public void addTokens(int place, long factor, Block block, long[] sums) {
+    public void addTokens(int place, long factor, StateBlock block, long[] sums) {
         Slot slot = slotOf(place);
         if (fieldOf(place) instanceof Field.Implied field) {
             Basis.Equation equation = field.equation();

@@ -1,10 +1,10 @@
 package org.reachline.encoding.field;
 
 import java.util.BitSet;
-import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.BitLayout;
 import org.reachline.encoding.kernel.Kernel;
-import org.reachline.encoding.kernel.Layout;
 import org.reachline.encoding.kernel.Packing;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.step.Stepper;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
@@ -13,7 +13,7 @@ import org.reachline.model.State;
 /** Expands any configuration by unpacking each state and packing each successor. One thread uses it at a time. */
 final class GeneralKernel implements Kernel {
     private final Packing packing;
-    private final Layout layout;
+    private final BitLayout layout;
     private final Stepper stepper;
     private final StepFilter filter;
     private final long[] packed;
@@ -32,14 +32,14 @@ final class GeneralKernel implements Kernel {
     }
 
     @Override
-    public void step(Block block, StateBuffer out) {
+    public void step(StateBlock block, StateBuffer out) {
         for (int index = 0; index < block.size(); index++) {
             step(block, index, out);
         }
     }
 
     @Override
-    public int reconfigure(int switchIndex, Block block, int index, StateBuffer out) {
+    public int reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
         return UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
     }
 
@@ -48,14 +48,14 @@ final class GeneralKernel implements Kernel {
         return fired;
     }
 
-    private void step(Block block, int index, StateBuffer out) {
+    private void step(StateBlock block, int index, StateBuffer out) {
         block.copy(index, packed, 0);
         layout.unpack(packed, 0, source);
         int sourceHint = (int) (packed[0] & packing.frame().hintMask());
         int[] edges = block.edges();
         edges[index] = 0;
         block.horizons()[index] = stepper.visitSteps(source, (wait, transitions, count) -> {
-            Block.checkEdges(++edges[index]);
+            StateBlock.checkEdges(++edges[index]);
             for (int member = 0; member < count; member++) {
                 fired.set(transitions[member]);
             }

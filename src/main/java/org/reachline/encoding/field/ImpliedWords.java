@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.structure.Basis;
 
 /**
@@ -62,7 +62,7 @@ final class ImpliedWords {
     }
 
     /** Computes the extra columns of a block from its own. */
-    void fill(Block block) {
+    void fill(StateBlock block) {
 
         for (int word = 0; word < constants.length; word++) {
             long[] sums = block.column(firstWord + word);

@@ -2,11 +2,11 @@ package org.reachline.encoding.field;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.Kernel;
 import org.reachline.encoding.kernel.MaskTable;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Picks;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 
@@ -16,11 +16,11 @@ final class NetKernel implements Kernel {
     private final NetTables tables;
     private final int words;
     private final long hintMask;
-    private final Block sources;
-    private final Block predecessors;
-    private final long[] enabled = new long[Block.CAPACITY];
-    private final long[] fitting = new long[Block.CAPACITY];
-    private final long[] enabledBefore = new long[Block.CAPACITY];
+    private final StateBlock sources;
+    private final StateBlock predecessors;
+    private final long[] enabled = new long[StateBlock.CAPACITY];
+    private final long[] fitting = new long[StateBlock.CAPACITY];
+    private final long[] enabledBefore = new long[StateBlock.CAPACITY];
     private final Picks picks = new Picks();
     private final long[] firedRanks;
 
@@ -29,13 +29,13 @@ final class NetKernel implements Kernel {
         this.tables = tables;
         words = packing.words();
         hintMask = packing.frame().hintMask();
-        sources = new Block(tables.implied().words());
-        predecessors = new Block(tables.implied().words());
+        sources = new StateBlock(tables.implied().words());
+        predecessors = new StateBlock(tables.implied().words());
         firedRanks = new long[tables.banks().length];
     }
 
     @Override
-    public void step(Block block, StateBuffer out) {
+    public void step(StateBlock block, StateBuffer out) {
         sources.copyFrom(block);
         tables.implied().fill(sources);
         if (tables.looksBack()) {
@@ -55,7 +55,7 @@ final class NetKernel implements Kernel {
     }
 
     @Override
-    public int reconfigure(int switchIndex, Block block, int index, StateBuffer out) {
+    public int reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
         return UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
     }
 
@@ -65,7 +65,7 @@ final class NetKernel implements Kernel {
     }
 
     /** Returns the transitions that are enabled in any state. */
-    private long countEdges(Block block) {
+    private long countEdges(StateBlock block) {
         int[] edges = block.edges();
         long anywhere = 0;
         for (int index = 0, size = block.size(); index < size; index++) {
@@ -76,7 +76,7 @@ final class NetKernel implements Kernel {
     }
 
     /** An entry state has no predecessor, but its hint skips nothing whatever is found here. */
-    private void findPredecessors(Block block) {
+    private void findPredecessors(StateBlock block) {
         long[] deltas = tables.deltas();
         long[] first = block.column(0);
         for (int word = 0; word < words; word++) {
@@ -90,7 +90,7 @@ final class NetKernel implements Kernel {
         tables.implied().fill(predecessors);
     }
 
-    private void checkRoom(NetTables.Bank bank, Block block) {
+    private void checkRoom(NetTables.Bank bank, StateBlock block) {
         if (bank.room().length > 0) {
             MaskTable.intersect(bank.room(), -1, sources, fitting);
             for (int index = 0; index < block.size(); index++) {
@@ -101,7 +101,7 @@ final class NetKernel implements Kernel {
         }
     }
 
-    private void skip(NetTables.Bank bank, Block block) {
+    private void skip(NetTables.Bank bank, StateBlock block) {
         if (tables.looksBack()) {
             MaskTable.intersect(bank.enabling(), -1, predecessors, enabledBefore);
         } else {
@@ -117,7 +117,7 @@ final class NetKernel implements Kernel {
         }
     }
 
-    private void emit(NetTables.Bank bank, Block block, StateBuffer out) {
+    private void emit(NetTables.Bank bank, StateBlock block, StateBuffer out) {
         int count = picks.list(enabled, block.size(), bank.moving());
         long[] successors = out.reserve(count * words);
         long[] deltas = tables.deltas();

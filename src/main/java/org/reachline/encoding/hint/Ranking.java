@@ -29,7 +29,7 @@ public final class Ranking {
         int[][] touched = footprints.stream()
                 .map(footprint -> Ints.toArray(footprint.uses().keySet()))
                 .toArray(int[][]::new);
-        positions = Arrangement.positions(net.placeCount(), touched);
+        positions = Lineup.positions(net.placeCount(), touched);
         ranked = new ArrayList<>();
         for (int index = 0; index < starters.length; index++) {
             Map<Integer, Long> changes = footprints.get(index).changes();

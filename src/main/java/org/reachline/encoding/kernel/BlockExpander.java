@@ -13,7 +13,7 @@ final class BlockExpander implements Expander {
     private final Frame frame;
     private final int words;
     private final ConfigurationExpander[] expanders;
-    private final Block[] blocks;
+    private final StateBlock[] blocks;
     private final List<Sighting> sightings = new ArrayList<>();
 
     BlockExpander(Packing packing, List<Kernel> kernels, List<BitSet> provenInvariants) {
@@ -24,7 +24,7 @@ final class BlockExpander implements Expander {
                 expanders,
                 index -> new ConfigurationExpander(
                         packing, index, kernels.get(index), provenInvariants.get(index), sightings));
-        blocks = Arrays.stream(expanders).map(ConfigurationExpander::block).toArray(Block[]::new);
+        blocks = Arrays.stream(expanders).map(ConfigurationExpander::block).toArray(StateBlock[]::new);
     }
 
     @Override
@@ -34,7 +34,7 @@ final class BlockExpander implements Expander {
         boolean full = false;
         while (next < to && !full) {
             int configuration = frame.configurationOf(states[next * words]);
-            Block block = blocks[configuration];
+            StateBlock block = blocks[configuration];
             block.add(states, next++);
             if (block.isFull()) {
                 expanders[configuration].flush(out);

@@ -9,11 +9,11 @@ final class BlockFormulas {
     /** Beyond any sum, and yet safe to subtract. */
     private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
-    private final Layout layout;
-    private final Block block;
-    private final long[] sums = new long[Block.CAPACITY];
+    private final BitLayout layout;
+    private final StateBlock block;
+    private final long[] sums = new long[StateBlock.CAPACITY];
 
-    BlockFormulas(Layout layout, Block block) {
+    BlockFormulas(BitLayout layout, StateBlock block) {
         this.layout = layout;
         this.block = block;
     }

@@ -46,7 +46,7 @@ public record ChunkTable(Slot slot, long[] entries) implements MaskTable {
     }
 
     @Override
-    public void restrict(Block block, long[] masks) {
+    public void restrict(StateBlock block, long[] masks) {
         long[] column = block.column(slot.word());
         for (int index = 0, size = block.size(); index < size; index++) {
             masks[index] &= lookUp(column[index]);
@@ -54,7 +54,7 @@ public record ChunkTable(Slot slot, long[] entries) implements MaskTable {
     }
 
     /** Adds the entry of each state of a block to that state's sum. */
-    public void addTo(Block block, long[] sums) {
+    public void addTo(StateBlock block, long[] sums) {
         long[] column = block.column(slot.word());
         for (int index = 0, size = block.size(); index < size; index++) {
             sums[index] += lookUp(column[index]);

@@ -19,7 +19,7 @@ final class ConfigurationExpander {
     private final Nets nets;
     private final int configuration;
     private final Kernel kernel;
-    private final Block block;
+    private final StateBlock block;
     private final BlockFormulas formulas;
     private final List<Sighting> sightings;
 
@@ -40,11 +40,11 @@ final class ConfigurationExpander {
         this.sightings = sightings;
         nets = packing.nets();
         long mostWords = LongMath.saturatedMultiply(nets.roughEdgeLimit(configuration), packing.words());
-        block = new Block(packing.words(), Math.clamp(MAX_SUCCESSOR_WORDS / mostWords, 1, Block.CAPACITY));
+        block = new StateBlock(packing.words(), Math.clamp(MAX_SUCCESSOR_WORDS / mostWords, 1, StateBlock.CAPACITY));
         formulas = new BlockFormulas(packing.layout(configuration), block);
     }
 
-    Block block() {
+    StateBlock block() {
         return block;
     }
 

@@ -8,10 +8,10 @@ import java.util.Arrays;
  */
 public interface MaskTable {
     /** Intersects the mask of each state of a block with what its slot allows. */
-    void restrict(Block block, long[] masks);
+    void restrict(StateBlock block, long[] masks);
 
     /** Sets the mask of each state to those of {@code initial} that all tables allow. */
-    static void intersect(MaskTable[] tables, long initial, Block block, long[] masks) {
+    static void intersect(MaskTable[] tables, long initial, StateBlock block, long[] masks) {
         Arrays.fill(masks, 0, block.size(), initial);
         for (MaskTable table : tables) {
             table.restrict(block, masks);

@@ -10,15 +10,15 @@ import org.reachline.model.State;
 public final class Packing {
     private final Nets nets;
     private final Frame frame;
-    private final List<Layout> layouts;
+    private final List<BitLayout> layouts;
     private final int bits;
 
-    public Packing(Nets nets, Frame frame, List<? extends Layout> layouts) {
+    public Packing(Nets nets, Frame frame, List<? extends BitLayout> layouts) {
         this.nets = nets;
         this.frame = frame;
         this.layouts = List.copyOf(layouts);
         int endBit = frame.hintBits() + 1;
-        for (Layout layout : layouts) {
+        for (BitLayout layout : layouts) {
             endBit = Math.max(endBit, layout.endBit());
         }
         bits = endBit;
@@ -32,7 +32,7 @@ public final class Packing {
         return frame;
     }
 
-    public Layout layout(int configuration) {
+    public BitLayout layout(int configuration) {
         return layouts.get(configuration);
     }
 
@@ -65,7 +65,7 @@ public final class Packing {
         return state;
     }
 
-    public State unpack(Block block, int index) {
+    public State unpack(StateBlock block, int index) {
         long[] words = new long[words()];
         block.copy(index, words, 0);
         return unpack(words, 0);

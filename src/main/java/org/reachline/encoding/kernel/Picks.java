@@ -8,10 +8,10 @@ package org.reachline.encoding.kernel;
 public final class Picks {
     private static final int BIT_WIDTH = 6;
 
-    private int[] picks = new int[Block.CAPACITY];
-    private final long[] rests = new long[Block.CAPACITY + 1];
-    private final int[] owners = new int[Block.CAPACITY + 1];
-    private final int[] firstPicks = new int[Block.CAPACITY];
+    private int[] picks = new int[StateBlock.CAPACITY];
+    private final long[] rests = new long[StateBlock.CAPACITY + 1];
+    private final int[] owners = new int[StateBlock.CAPACITY + 1];
+    private final int[] firstPicks = new int[StateBlock.CAPACITY];
 
     /** Lists the bits of the first {@code size} masks that are also in {@code among}, and returns their number. */
     public int list(long[] masks, int size, long among) {

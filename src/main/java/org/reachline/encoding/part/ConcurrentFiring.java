@@ -1,7 +1,7 @@
 package org.reachline.encoding.part;
 
 import java.util.Arrays;
-import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.step.Net;
 import org.reachline.graph.StateBuffer;
 
@@ -35,7 +35,7 @@ final class ConcurrentFiring implements Firing {
     }
 
     @Override
-    public void fire(Block moments, long[][] enabled, int[] edges, StateBuffer out) {
+    public void fire(StateBlock moments, long[][] enabled, int[] edges, StateBuffer out) {
         for (int index = 0; index < moments.size(); index++) {
             int count = 0;
             for (int word = 0; word < enabled.length; word++) {
@@ -45,12 +45,12 @@ final class ConcurrentFiring implements Firing {
             }
             int origin = moments.origins()[index];
             edges[origin] += fire(moments, index, count, out);
-            Block.checkEdges(edges[origin]);
+            StateBlock.checkEdges(edges[origin]);
         }
     }
 
     /** Returns the number of steps. The state itself stands first among the results until they are all made. */
-    private int fire(Block moments, int index, int rankCount, StateBuffer out) {
+    private int fire(StateBlock moments, int index, int rankCount, StateBuffer out) {
         int words = moments.words();
         int start = out.length();
         moments.copy(index, out.reserve(words), start);
@@ -60,7 +60,7 @@ final class ConcurrentFiring implements Firing {
             left -= length / 2;
             StepMemory.Effect[][] steps = memory.steps(key, length, moments, index);
             int end = out.length();
-            Block.checkEdges((end - start) / words * (steps.length + 1L) - 1);
+            StateBlock.checkEdges((end - start) / words * (steps.length + 1L) - 1);
             for (StepMemory.Effect[] step : steps) {
                 Arrays.fill(change, 0);
                 memory.apply(step, moments, index, change, 0);
@@ -74,7 +74,7 @@ final class ConcurrentFiring implements Firing {
     }
 
     /** Moves the cluster of the first of some ranks into the key, and returns the key's length. */
-    private int takeCluster(Block moments, int index, int rankCount) {
+    private int takeCluster(StateBlock moments, int index, int rankCount) {
         long parts = reaches[ranks[0]];
         for (long before = 0; before != parts; ) {
             before = parts;

@@ -1,6 +1,6 @@
 package org.reachline.encoding.part;
 
-import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.graph.StateBuffer;
 
 /** Fires steps under one firing rule. One thread uses it at a time. */
@@ -11,5 +11,5 @@ interface Firing {
      *
      * @param enabled for each bank and state, the spontaneous transitions that are feasible; it may be overwritten
      */
-    void fire(Block moments, long[][] enabled, int[] edges, StateBuffer out);
+    void fire(StateBlock moments, long[][] enabled, int[] edges, StateBuffer out);
 }

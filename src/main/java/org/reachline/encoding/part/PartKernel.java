@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.Kernel;
 import org.reachline.encoding.kernel.MaskTable;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Picks;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.step.Net;
 import org.reachline.encoding.step.Waits;
 import org.reachline.graph.StateBuffer;
@@ -29,14 +29,14 @@ final class PartKernel implements Kernel {
     private final long[] oneState;
 
     /** The states still waiting, as they are at their present moments. */
-    private final Block moments;
+    private final StateBlock moments;
 
     private final long[][] enabled;
-    private final long[] pressing = new long[Block.CAPACITY];
-    private final long[] anyEnabled = new long[Block.CAPACITY];
-    private final long[] anyDue = new long[Block.CAPACITY];
-    private final long[] waits = new long[Block.CAPACITY];
-    private final int[] survivors = new int[Block.CAPACITY];
+    private final long[] pressing = new long[StateBlock.CAPACITY];
+    private final long[] anyEnabled = new long[StateBlock.CAPACITY];
+    private final long[] anyDue = new long[StateBlock.CAPACITY];
+    private final long[] waits = new long[StateBlock.CAPACITY];
+    private final int[] survivors = new int[StateBlock.CAPACITY];
 
     PartKernel(Packing packing, int configuration, PartTables tables, Map<Integer, PartSwitch> switches) {
         this.tables = tables;
@@ -46,15 +46,15 @@ final class PartKernel implements Kernel {
         firing = net.concurrent()
                 ? new ConcurrentFiring(net, tables, memory, packing.words())
                 : new SingleFiring(packing.frame(), tables, memory);
-        enabled = new long[tables.banks().length][Block.CAPACITY];
+        enabled = new long[tables.banks().length][StateBlock.CAPACITY];
         hintMask = packing.frame().hintMask();
         firedRanks = new long[tables.banks().length];
         oneState = new long[packing.words()];
-        moments = new Block(packing.words());
+        moments = new StateBlock(packing.words());
     }
 
     @Override
-    public void step(Block block, StateBuffer out) {
+    public void step(StateBlock block, StateBuffer out) {
         moments.copyFrom(block);
         Arrays.fill(block.edges(), 0, block.size(), 0);
         Arrays.fill(block.horizons(), 0, block.size(), 0);
@@ -71,7 +71,7 @@ final class PartKernel implements Kernel {
     }
 
     @Override
-    public int reconfigure(int switchIndex, Block block, int index, StateBuffer out) {
+    public int reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
         return requireNonNull(switches.get(switchIndex)).take(block, index, oneState, out);
     }
 

@@ -10,15 +10,15 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.encoding.hint.Ranking;
-import org.reachline.encoding.kernel.Block;
+import org.reachline.encoding.kernel.BitLayout;
 import org.reachline.encoding.kernel.ChunkTable;
-import org.reachline.encoding.kernel.Layout;
 import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 
 /** Packs a configuration's state as the number of each part's local state. The declared marking is all zeros. Immutable. */
-final class PartLayout implements Layout {
+final class PartLayout implements BitLayout {
     private final List<Part> parts;
     private final Slot[] slots;
     private final int[] partOfPlace;
@@ -114,7 +114,7 @@ final class PartLayout implements Layout {
     }
 
     @Override
-    public void addTokens(int place, long factor, Block block, long[] sums) {
+    public void addTokens(int place, long factor, StateBlock block, long[] sums) {
         Slot slot = slots[partOf(place)];
         int[] table = tokens.computeIfAbsent(place, this::tabulateTokens);
         for (int index = 0, size = block.size(); index < size; index++) {

@@ -1,9 +1,9 @@
 package org.reachline.encoding.part;
 
 import java.util.List;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.Switch;
@@ -35,7 +35,7 @@ final class PartSwitch {
      *
      * @param moment room for one state
      */
-    int take(Block block, int index, long[] moment, StateBuffer out) {
+    int take(StateBlock block, int index, long[] moment, StateBuffer out) {
         block.copy(index, moment, 0);
         int edges = 0;
         do {

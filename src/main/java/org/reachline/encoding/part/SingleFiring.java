@@ -1,9 +1,9 @@
 package org.reachline.encoding.part;
 
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.graph.StateBuffer;
 
 /** Fires steps that start with one spontaneous transition, and skips those that the hints allow. */
@@ -21,7 +21,7 @@ final class SingleFiring implements Firing {
     }
 
     @Override
-    public void fire(Block moments, long[][] enabled, int[] edges, StateBuffer out) {
+    public void fire(StateBlock moments, long[][] enabled, int[] edges, StateBuffer out) {
         for (int word = 0; word < enabled.length; word++) {
             PartTables.Bank bank = tables.banks()[word];
             countAndSkip(bank, moments, enabled[word], edges);
@@ -31,7 +31,7 @@ final class SingleFiring implements Firing {
     }
 
     /** Counts one step for each transition. Contested ones may start more, so they are never skipped. */
-    private static void countAndSkip(PartTables.Bank bank, Block moments, long[] enabled, int[] edges) {
+    private static void countAndSkip(PartTables.Bank bank, StateBlock moments, long[] enabled, int[] edges) {
         long[] first = moments.column(0);
         int[] origins = moments.origins();
         long[] skipped = bank.skipped();
@@ -41,7 +41,7 @@ final class SingleFiring implements Firing {
         }
     }
 
-    private void fireLone(PartTables.Bank bank, Block moments, long[] enabled, StateBuffer out) {
+    private void fireLone(PartTables.Bank bank, StateBlock moments, long[] enabled, StateBuffer out) {
         int count = picks.list(enabled, moments.size(), bank.lone() & bank.moving());
         int words = moments.words();
         long[] successors = out.reserve(count * words);
@@ -57,7 +57,7 @@ final class SingleFiring implements Firing {
         out.setLength(start);
     }
 
-    private void fireCascades(PartTables.Bank bank, Block moments, long[] enabled, int[] edges, StateBuffer out) {
+    private void fireCascades(PartTables.Bank bank, StateBlock moments, long[] enabled, int[] edges, StateBuffer out) {
         int count = picks.list(enabled, moments.size(), ~bank.lone());
         int words = moments.words();
         for (int pick = 0; pick < count; pick++) {
@@ -78,7 +78,7 @@ final class SingleFiring implements Firing {
     }
 
     /** Copies a state, with the hint of the transition that fires in it. */
-    private void begin(Block moments, int index, PartTables.Starter starter, long[] successors, int start) {
+    private void begin(StateBlock moments, int index, PartTables.Starter starter, long[] successors, int start) {
         moments.copy(index, successors, start);
         successors[start] = (successors[start] & ~hintMask) | starter.hint();
     }

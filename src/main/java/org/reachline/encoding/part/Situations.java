@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.ChunkTable;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.step.Net;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
@@ -63,7 +63,7 @@ final class Situations {
     }
 
     /** Returns the number of a state's situation. */
-    long of(Block block, int index) {
+    long of(StateBlock block, int index) {
         long situation = 0;
         for (ChunkTable table : tables) {
             situation += table.lookUp(block.column(table.slot().word())[index]);

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Slot;
+import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.step.Stepper;
 import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
@@ -59,7 +59,7 @@ final class StepMemory {
      *
      * @param key up to {@code length}, each transition's rank and then its situation
      */
-    Effect[][] steps(long[] key, int length, Block block, int index) {
+    Effect[][] steps(long[] key, int length, StateBlock block, int index) {
         int hash = hash(key, length);
         Known entry = known[hash & (known.length - 1)];
         if (entry == null || !entry.matches(key, length)) {
@@ -70,7 +70,7 @@ final class StepMemory {
     }
 
     /** Flips the bits that a step changes in a state of a block, in the words at {@code words[start]}. */
-    void apply(Effect[] step, Block block, int index, long[] words, int start) {
+    void apply(Effect[] step, StateBlock block, int index, long[] words, int start) {
         for (Effect effect : step) {
             long before = block.read(effect.slot(), index);
             char after = effect.results()[(int) before];
@@ -100,7 +100,7 @@ final class StepMemory {
         Arrays.setAll(starters, index -> tables.ranking().starter((int) key[2 * index]));
         List<Effect[]> steps = new ArrayList<>();
         stepper.visitStepsOf(starters, state, (_, transitions, count) -> {
-            Block.checkEdges(steps.size() + 1);
+            StateBlock.checkEdges(steps.size() + 1);
             steps.add(effects(Arrays.copyOf(transitions, count)));
             return true;
         });

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.reachline.encoding.kernel.Block;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Frame;
+import org.reachline.encoding.kernel.StateBlock;
 
 /** Lets time pass in packed states, many units at once. Immutable. */
 final class Timekeeper {
@@ -46,7 +46,7 @@ final class Timekeeper {
     }
 
     /** Sets, for each state, the least wait that changes what some part enables or makes due. */
-    void findQuietTimes(Block block, long[] times) {
+    void findQuietTimes(StateBlock block, long[] times) {
         Arrays.fill(times, 0, block.size(), ENDLESS);
         for (ChunkTable table : quietTimes) {
             long[] column = block.column(table.slot().word());
@@ -58,7 +58,7 @@ final class Timekeeper {
     }
 
     /** Advances each state by its wait, which is at most its quiet time and not endless. */
-    void advance(Block block, long[] waits) {
+    void advance(StateBlock block, long[] waits) {
         int size = block.size();
         long levels = 0;
         for (int index = 0; index < size; index++) {

@@ -20,7 +20,7 @@ public final class Structure {
         if (whole.placeCount() <= Concurrency.MAX_PLACES) {
             Concurrency concurrency = new Concurrency(whole);
             flow = concurrency.live();
-            groups = Groups.find(concurrency);
+            groups = ExclusiveGroups.find(concurrency);
         } else {
             flow = whole;
             groups = List.of();

@@ -7,8 +7,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.reachline.explore.message.Slice;
-import org.reachline.explore.table.Packing;
 import org.reachline.explore.table.Shape;
+import org.reachline.explore.table.StateBytes;
 
 /**
  * A stretch of a log: states, and for each run of them the slice that holds their parents. It only grows, so a reader
@@ -59,7 +59,7 @@ public final class Segment {
 
     byte[] toBytes() {
         ByteBuffer bytes = ByteBuffer.allocate(
-                HEADER_BYTES + runs.size() * RUN_BYTES + count * shape.bytes() + Packing.PADDING_BYTES);
+                HEADER_BYTES + runs.size() * RUN_BYTES + count * shape.bytes() + StateBytes.PADDING_BYTES);
         bytes.putInt(count).putInt(runs.size());
         for (Run run : runs) {
             bytes.putInt(run.first())
@@ -67,7 +67,7 @@ public final class Segment {
                     .putInt(run.parents().from())
                     .putInt(run.parents().to());
         }
-        Packing.write(shape, states, count, bytes.array(), bytes.position());
+        StateBytes.write(shape, states, count, bytes.array(), bytes.position());
         return bytes.array();
     }
 
@@ -79,7 +79,7 @@ public final class Segment {
         for (int runs = bytes.getInt(); runs > 0; runs--) {
             segment.runs.add(new Run(bytes.getInt(), new Slice(bytes.getLong(), bytes.getInt(), bytes.getInt())));
         }
-        Packing.read(shape, stored, bytes.position(), count, segment.states);
+        StateBytes.read(shape, stored, bytes.position(), count, segment.states);
         return segment;
     }
 

@@ -7,8 +7,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.table.Packing;
 import org.reachline.explore.table.Shape;
+import org.reachline.explore.table.StateBytes;
 
 /**
  * Turns the states of a batch into bytes and back. Used by one thread.
@@ -34,9 +34,9 @@ final class BatchCodec implements AutoCloseable {
     byte[] encode(long[] states, int count, boolean compress) {
         int length = count * shape.bytes();
         if (!compress || length < MIN_COMPRESSED_BYTES) {
-            byte[] bytes = new byte[1 + length + Packing.PADDING_BYTES];
+            byte[] bytes = new byte[1 + length + StateBytes.PADDING_BYTES];
             bytes[0] = PLAIN;
-            Packing.write(shape, states, count, bytes, 1);
+            StateBytes.write(shape, states, count, bytes, 1);
             return bytes;
         }
         if (compressor == null) {
@@ -53,7 +53,7 @@ final class BatchCodec implements AutoCloseable {
 
     void decode(byte[] bytes, int count, long[] states) {
         if (bytes[0] == PLAIN) {
-            Packing.read(shape, bytes, 1, count, states);
+            StateBytes.read(shape, bytes, 1, count, states);
             return;
         }
         if (decompressor == null) {

@@ -37,10 +37,11 @@ public enum LineClass {
     }
 
     /** Returns the layout of one of this class's lines. Successive turns go through all that the class has. */
-    public Layout layout(int turn) {
+    public RouteShape layout(int turn) {
         return this == SHARED
-                ? List.of(Layout.ROBOT, Layout.RING, Layout.REENTRANT).get(Math.floorMod(turn, 3))
-                : Layout.CHAIN;
+                ? List.of(RouteShape.ROBOT, RouteShape.RING, RouteShape.REENTRANT)
+                        .get(Math.floorMod(turn, 3))
+                : RouteShape.CHAIN;
     }
 
     /** Returns the name that options, files and manifests use. */

@@ -31,7 +31,7 @@ final class LineText {
 
     private String write() {
         line.modules().forEach(module -> text.append("import \"../modules/" + module + ".tnces\"\n"));
-        Wiring normal = Wiring.of(line.route(), library);
+        RouteText normal = RouteText.of(line.route(), library);
         text.append("\nconfiguration " + line.name() + " {\n");
         normal.all().forEach(this::append);
         text.append("}\n");
@@ -46,13 +46,13 @@ final class LineText {
         return text.toString();
     }
 
-    private void writeVariant(Mode mode, Wiring normal) {
+    private void writeVariant(Mode mode, RouteText normal) {
         text.append("\nconfiguration " + mode.name() + " extends " + line.name() + " {\n");
         if (mode instanceof Mode.Bypassed bypassed) {
             text.append("  remove " + bypassed.instance() + "\n");
         }
         Set<String> inherited = normal.all().collect(Collectors.toSet());
-        Wiring.of(mode.applyTo(line.route()), library)
+        RouteText.of(mode.applyTo(line.route()), library)
                 .all()
                 .filter(declaration -> !inherited.contains(declaration))
                 .forEach(this::append);
@@ -66,7 +66,7 @@ final class LineText {
         text.append("\n  when " + delivering(line));
         source.applyTo(line.route()).stream()
                 .filter(stage -> !kept.contains(stage))
-                .forEach(stage -> text.append(" and " + Wiring.emptyPlace(stage, library)));
+                .forEach(stage -> text.append(" and " + RouteText.emptyPlace(stage, library)));
         text.append(" keep all\n");
     }
 

@@ -16,7 +16,7 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
         READ
     }
 
-    static ArcNode of(Element node, Counts counts) {
+    static ArcNode of(Element node, TokenCounts counts) {
         Labels.requireOnly(node, "inscription", "type", "arctype", "weight");
         Kind kind = kind(node);
         int weight = weight(node, counts);
@@ -51,7 +51,7 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
     }
 
     /** TAPAAL's own format puts an age interval, or a 1, in the inscription, and the weight beside it. */
-    private static int weight(Element node, Counts counts) {
+    private static int weight(Element node, TokenCounts counts) {
         Optional<String> inscription =
                 node.label("inscription").filter(ANY_AGE.asMatchPredicate().negate());
         if (inscription

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.model.Configuration;
@@ -24,8 +24,8 @@ final class NetBuilder {
     private final Map<String, Node> nodes = new HashMap<>();
     private final Set<String> priorities = new HashSet<>();
     private final Set<Boolean> timedFlags = new HashSet<>();
-    private final Counts counts = new Counts();
-    private final Budget elements = new Budget(Limit.ELEMENTS);
+    private final TokenCounts counts = new TokenCounts();
+    private final LimitedTotal elements = new LimitedTotal(Limit.ELEMENTS);
 
     private sealed interface Node {}
 

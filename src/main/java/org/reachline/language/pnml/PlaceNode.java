@@ -4,7 +4,7 @@ import org.reachline.model.Place;
 
 /** A place with its capacity, which is 0 if it has none. */
 record PlaceNode(Place place, int capacity) {
-    static PlaceNode of(Element node, Counts counts) {
+    static PlaceNode of(Element node, TokenCounts counts) {
         Labels.requireOnly(node, "initialMarking", "capacity");
         if (node.label("invariant")
                 .filter(invariant -> !invariant.matches("<\\s*inf"))

@@ -13,8 +13,8 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.codehaus.stax2.XMLInputFactory2;
 import org.jspecify.annotations.Nullable;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.model.Location;
 
 /** Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe. */
@@ -43,10 +43,10 @@ final class XmlCursor {
 
     /** Moves into the next child of the open element. If there is none, closes that element and returns false. */
     boolean nextChild() throws XMLStreamException {
-        return nextChild(null, new Budget(Limit.XML_NODE));
+        return nextChild(null, new LimitedTotal(Limit.XML_NODE));
     }
 
-    private boolean nextChild(@Nullable StringBuilder text, Budget size) throws XMLStreamException {
+    private boolean nextChild(@Nullable StringBuilder text, LimitedTotal size) throws XMLStreamException {
         while (true) {
             switch (reader.next()) {
                 case XMLStreamConstants.START_ELEMENT -> {
@@ -83,10 +83,10 @@ final class XmlCursor {
 
     /** Reads the element just entered to its end, leaving out what is cosmetic. */
     Element read() throws XMLStreamException {
-        return read(new Budget(Limit.XML_NODE));
+        return read(new LimitedTotal(Limit.XML_NODE));
     }
 
-    private Element read(Budget size) throws XMLStreamException {
+    private Element read(LimitedTotal size) throws XMLStreamException {
         Element start = start();
         size.spend(start.words().mapToLong(word -> word.length() + 1L).sum(), start.location());
         StringBuilder text = new StringBuilder();

@@ -52,7 +52,7 @@ record MemberParser(Tokens tokens) {
 
     private Member place() {
         Name name = tokens.name();
-        return new Member.Place(name, tokens.accept("=") ? tokens.number() : new Literal(0, name.location()));
+        return new Member.Place(name, tokens.accept("=") ? tokens.number() : new Numeral(0, name.location()));
     }
 
     private List<Member> connections() {

@@ -97,7 +97,7 @@ final class Tokens {
         if (value == null) {
             throw unexpected("a whole number from 0 to " + Integer.MAX_VALUE);
         }
-        return new Literal(value, take().location());
+        return new Numeral(value, take().location());
     }
 
     /** Reads one item or more, with a separator between them. */

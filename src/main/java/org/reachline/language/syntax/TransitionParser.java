@@ -56,7 +56,7 @@ record TransitionParser(Tokens tokens) {
     private Member.Arc arc(boolean timed) {
         Operand first = tokens.number();
         if (first instanceof Reference place && !tokens.at("*")) {
-            return interval(place.first(), new Literal(1, first.location()), timed);
+            return interval(place.first(), new Numeral(1, first.location()), timed);
         }
         tokens.expect("*");
         return interval(tokens.name(), first, timed);
@@ -64,7 +64,7 @@ record TransitionParser(Tokens tokens) {
 
     private Member.Arc interval(Name place, Operand weight, boolean timed) {
         if (!tokens.accept("[")) {
-            return new Member.Arc(place, weight, new Literal(0, place.location()), null);
+            return new Member.Arc(place, weight, new Numeral(0, place.location()), null);
         }
         if (!timed) {
             throw place.error("only an arc that takes tokens, left of '->', can have an interval");

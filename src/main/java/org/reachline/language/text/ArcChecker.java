@@ -4,8 +4,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
@@ -17,7 +17,7 @@ final class ArcChecker {
 
     private final Namespace<Block> modules;
     private final Set<Use> checked = new HashSet<>();
-    private final Budget budget = new Budget(Limit.ELEMENTS);
+    private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
     private record Use(Block block, List<Integer> arguments) {}
 

@@ -5,10 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.reachline.language.syntax.Literal;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Member.Connection;
 import org.reachline.language.syntax.Name;
+import org.reachline.language.syntax.Numeral;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
 
@@ -57,7 +57,7 @@ final class Block {
     /** Returns the value of a number or parameter in an instance of this block. */
     int value(Operand number, List<Integer> arguments) {
         return switch (number) {
-            case Literal literal -> literal.value();
+            case Numeral literal -> literal.value();
             case Reference parameter -> arguments.get(parameters.indexOf(parameter.first()));
         };
     }

@@ -6,8 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 
 /** Checks that no module contains itself, and refuses oversized configurations before anything is built for them. */
 final class Hierarchy {
@@ -37,7 +37,7 @@ final class Hierarchy {
     }
 
     /** Charges a budget with a configuration's elements. */
-    void admit(Block configuration, Budget elements) {
+    void admit(Block configuration, LimitedTotal elements) {
         Size size = measure(configuration);
         Limit.INSTANCES.check(size.instances(), configuration.name.location());
         elements.spend(size.elements(), configuration.name.location());

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
@@ -39,7 +39,7 @@ final class Inheritance {
                                                 .get(index)
                                                 .name()
                                                 .text())));
-        Budget inherited = new Budget(Limit.ELEMENTS);
+        LimitedTotal inherited = new LimitedTotal(Limit.ELEMENTS);
         Namespace<Block> resolved = new Namespace<>("configuration");
         for (int index : basesFirst) {
             Declaration.Configuration configuration = declared.values().get(index);
@@ -73,7 +73,7 @@ final class Inheritance {
         return own;
     }
 
-    private static Block extend(Block base, Block own, Budget inherited) {
+    private static Block extend(Block base, Block own, LimitedTotal inherited) {
         inherited.spend(base.ownElements(), own.name.location());
         for (Member.Removal removal : own.removals.values()) {
             if (!base.instances.has(removal.instance())) {

@@ -3,8 +3,8 @@ package org.reachline.language.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.reachline.language.diagnostic.Budget;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.model.Configuration;
@@ -19,7 +19,7 @@ public final class ModelBuilder {
     private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
     private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
     private final Settings settings = new Settings();
-    private final Budget budget = new Budget(Limit.ELEMENTS);
+    private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
     public void add(Declaration declaration) {
         switch (declaration) {

@@ -3,7 +3,7 @@ package org.reachline.language.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
@@ -27,7 +27,7 @@ final class Scope {
     private final int endTransition;
 
     /** Expands a checked configuration. The budget pays for long paths, which its count of elements does not cover. */
-    Scope(Namespace<Block> modules, Block configuration, Budget budget) {
+    Scope(Namespace<Block> modules, Block configuration, LimitedTotal budget) {
         this(modules, configuration, configuration.name, "", List.of(), 0, 0, budget);
     }
 
@@ -39,7 +39,7 @@ final class Scope {
             List<Integer> arguments,
             int firstPlace,
             int firstTransition,
-            Budget budget) {
+            LimitedTotal budget) {
         budget.spend((1L + block.locals.size() + block.invariants.size()) * Block.elementsIn(prefix), name.location());
         this.block = block;
         this.name = name;

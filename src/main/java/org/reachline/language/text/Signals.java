@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Reference;
@@ -23,7 +23,7 @@ final class Signals {
     private final Map<Port, Definition> definitions = new LinkedHashMap<>();
     private final Map<Port, List<Integer>> drivers = new HashMap<>();
     private final Map<Port, Transition.Test> conditions = new HashMap<>();
-    private final Budget budget;
+    private final LimitedTotal budget;
 
     private record Port(Scope scope, String name, boolean input) {
         String path() {
@@ -35,7 +35,7 @@ final class Signals {
     private record Definition(Scope scope, Member.Named port, List<Reference> sources) {}
 
     /** Throws {@link ModelException} if a signal is defined through itself, whether or not anything reads it. */
-    Signals(Scope root, Budget budget) {
+    Signals(Scope root, LimitedTotal budget) {
         this.budget = budget;
         root.forEach(this::define);
         DependencyOrder.of(definitions.keySet(), this::portsBehind, this::cycleError)

@@ -2,14 +2,14 @@ package org.reachline.language.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.reachline.language.diagnostic.Budget;
+import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Name;
 import org.reachline.model.Switch;
 
 /** Checks and flattens switches, given the tree of every configuration. */
-record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Budget budget) {
+record Switches(Namespace<Block> modules, Namespace<Scope> configurations, LimitedTotal budget) {
     Switch flatten(Declaration.Switch declared) {
         Scope source = configurations.get(declared.source());
         Scope target = configurations.get(declared.target());

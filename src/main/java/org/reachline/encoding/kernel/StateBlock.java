@@ -6,7 +6,7 @@ import org.reachline.task.NoVerdictException;
  * Some packed states of one configuration, with what a kernel found out about each. Each word has a column of its own,
  * so that tight loops can run down it. One thread uses it at a time.
  */
-public final class Block {
+public final class StateBlock {
     public static final int CAPACITY = 256;
 
     /** The most edges that may leave one state. */
@@ -19,12 +19,12 @@ public final class Block {
     private final int limit;
     private int size;
 
-    public Block(int words) {
+    public StateBlock(int words) {
         this(words, CAPACITY);
     }
 
     /** Makes a block that is full with fewer states than it could hold. */
-    Block(int words, int limit) {
+    StateBlock(int words, int limit) {
         this.limit = limit;
         columns = new long[words][CAPACITY];
     }
@@ -84,7 +84,7 @@ public final class Block {
     }
 
     /** Takes the states of a block of no more words, each with its index there as its origin. */
-    public void copyFrom(Block other) {
+    public void copyFrom(StateBlock other) {
         size = other.size;
         for (int word = 0; word < other.columns.length; word++) {
             System.arraycopy(other.columns[word], 0, columns[word], 0, size);

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Reads the markings, weights and capacities of one net: {@code 3}, or PIPE's {@code Default,3}. Not thread-safe. */
-final class Counts {
+final class TokenCounts {
     private final Set<String> coloursInUse = new TreeSet<>();
 
     int read(Element node, String label, String value) {

@@ -1,7 +1,7 @@
 package org.reachline.generate.plant;
 
 /** The shape of a line's route. */
-public enum Layout {
+public enum RouteShape {
     /** Each station hands its part straight to the next. */
     CHAIN,
     /** One robot does two or three of the hand-overs. */

@@ -22,8 +22,8 @@ import org.reachline.task.Witness;
  * @param configurations the model's index of each configuration of the task
  * @param switches the model's index of each switch of the task
  */
-record Part(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
-    static Part cut(Model model, Groups groups, Set<Integer> entries) {
+record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
+    static ModelPart cut(Model model, KeepGroups groups, Set<Integer> entries) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         List<Switch> cutSwitches = new ArrayList<>();
@@ -37,7 +37,7 @@ record Part(Set<Integer> entries, List<Integer> configurations, List<Integer> sw
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
         Task task = new Task(cut, entries.stream().map(configurations::indexOf).toList());
-        return new Part(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
+        return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 
     /** Turns an answer to the canonical task into the model's terms. */

@@ -12,7 +12,7 @@ import org.reachline.space.LocalTransition.Trigger;
  * Lists the actions of one local state by deciding, drivers first, whether each enabled transition fires. Only inputs
  * that an enabled transition reads are asked about. For one use by one thread.
  */
-final class StepSearch {
+final class ActionSearch {
     private static final int MAX_DECISIONS = 50_000;
 
     private final LocalNet net;
@@ -29,7 +29,7 @@ final class StepSearch {
     private record Rival(LocalTransition transition, List<Literal> literals, boolean contested) {}
 
     /** The candidates are enabled, and each stands after its drivers. */
-    StepSearch(LocalNet net, State state, List<Integer> candidates) {
+    ActionSearch(LocalNet net, State state, List<Integer> candidates) {
         this.net = net;
         this.candidates = candidates;
         this.tokensLeft = state.marking().clone();

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Lays out rows of text in columns. */
-public final class Table {
+public final class TextTable {
     /** A cell wider than this sticks out, instead of widening its column. */
     private static final int WIDEST_COLUMN = 60;
 
@@ -16,7 +16,7 @@ public final class Table {
     private final List<List<String>> rows = new ArrayList<>();
 
     /** A heading that starts with {@code >} stands over numbers, which are aligned to the right. */
-    public Table(String... headings) {
+    public TextTable(String... headings) {
         this.headings = List.of(headings);
         rows.add(this.headings.stream().map(heading -> heading.replace(">", "")).toList());
     }

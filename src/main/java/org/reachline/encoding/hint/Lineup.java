@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
  * Lines up vertices so that the members of each group stand close: a depth-first order, improved by moving each vertex
  * to the mean centre of its groups (the FORCE heuristic of Aloul, Markov and Sakallah). Deterministic.
  */
-final class Arrangement {
+final class Lineup {
     private static final int ROUNDS = 24;
 
-    private Arrangement() {}
+    private Lineup() {}
 
     /** Returns the position of each vertex. */
     static int[] positions(int vertices, int[][] groups) {

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import org.reachline.model.Transition;
 
 /** Covers the safe places with groups in which no two are marked at once, grown along the ways that a token moves. */
-final class Groups {
+final class ExclusiveGroups {
     /** Keeps the table of a group small. */
     private static final int MAX_SIZE = 1023;
 
@@ -26,7 +26,7 @@ final class Groups {
     private final int[][] links;
     private final ListMultimap<Integer, Flow.Arcs> takers = ArrayListMultimap.create();
 
-    private Groups(Concurrency concurrency) {
+    private ExclusiveGroups(Concurrency concurrency) {
         this.concurrency = concurrency;
         flow = concurrency.live();
         List<Set<Integer>> neighbours = new ArrayList<>();
@@ -46,7 +46,7 @@ final class Groups {
     }
 
     static List<Structure.Group> find(Concurrency concurrency) {
-        return new Groups(concurrency).cover();
+        return new ExclusiveGroups(concurrency).cover();
     }
 
     /** Takes the largest group first. A seed's group rarely grows as others are taken, so old sizes serve as bounds. */

@@ -3,11 +3,11 @@ package org.reachline.language.diagnostic;
 import org.reachline.model.Location;
 
 /** A running total that is held to a limit. Not thread-safe. */
-public final class Budget {
+public final class LimitedTotal {
     private final Limit limit;
     private long spent;
 
-    public Budget(Limit limit) {
+    public LimitedTotal(Limit limit) {
         this.limit = limit;
     }
 

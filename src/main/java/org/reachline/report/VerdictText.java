@@ -7,8 +7,8 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
 
 /** Puts what was found into a few words. */
-public final class Verdicts {
-    private Verdicts() {}
+public final class VerdictText {
+    private VerdictText() {}
 
     /** Returns all counterexamples of a result, whatever its status. */
     public static List<Counterexample> counterexamples(Result result) {

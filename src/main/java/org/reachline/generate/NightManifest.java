@@ -15,7 +15,7 @@ import org.reachline.generate.plant.LineClass;
 import org.reachline.generate.plant.Pace;
 
 /** What a generated night holds. Every number of states in it is an estimate. */
-public record Manifest(
+public record NightManifest(
         int version, long seed, long largest, Totals totals, List<Entry> configurations, List<Revision> revisions) {
     public static final int VERSION = 1;
     public static final String FILE = "manifest.json";
@@ -59,12 +59,12 @@ public record Manifest(
             String description,
             List<Entry> changed) {}
 
-    public static Manifest read(Path night) throws IOException {
+    public static NightManifest read(Path night) throws IOException {
         JsonNode tree = JSON.readTree(Files.readAllBytes(night.resolve(FILE)));
         if (tree.path("version").asInt() != VERSION) {
             throw new IOException(night.resolve(FILE) + " is not a manifest of version " + VERSION);
         }
-        return JSON.treeToValue(tree, Manifest.class);
+        return JSON.treeToValue(tree, NightManifest.class);
     }
 
     /** Returns the class of the named configuration, or nothing for the standby one. */

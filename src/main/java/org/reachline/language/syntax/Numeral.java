@@ -3,4 +3,4 @@ package org.reachline.language.syntax;
 import org.reachline.model.Location;
 
 /** A number as written. */
-public record Literal(int value, Location location) implements Operand {}
+public record Numeral(int value, Location location) implements Operand {}

@@ -7,12 +7,12 @@ import org.reachline.model.Model;
 import org.reachline.space.Spaces;
 
 /** The levels of one configuration from the top down. There is at least one, and each place is on exactly one. */
-public sealed interface Layout {
+public sealed interface LevelLayout {
     /** Each level takes up to a kilobyte of the composing thread's stack. */
     int MAX_LEVELS = 5_000;
 
     /** Returns a layout for each configuration: by places for a plain net without small modules, else by components. */
-    static List<Layout> of(Model model, Spaces spaces, Grain grain, Meter meter, Observer observer) {
+    static List<LevelLayout> of(Model model, Spaces spaces, Grain grain, Meter meter, Observer observer) {
         boolean plain = PlaceLayouts.suit(model);
         List<Instance> instances = model.configurations().getFirst().instances();
         if (!plain || instances.size() > 1 || !instances.getFirst().children().isEmpty()) {
@@ -31,20 +31,20 @@ public sealed interface Layout {
 
     List<? extends Level> levels();
 
-    Layout reversed();
+    LevelLayout reversed();
 
     /** A level for each component. */
-    record OfComponents(List<ComponentLevel> levels) implements Layout {
+    record OfComponents(List<ComponentLevel> levels) implements LevelLayout {
         @Override
-        public Layout reversed() {
+        public LevelLayout reversed() {
             return new OfComponents(levels.reversed());
         }
     }
 
     /** A level for each place of a net without time or events. */
-    record OfPlaces(List<PlaceLevel> levels) implements Layout {
+    record OfPlaces(List<PlaceLevel> levels) implements LevelLayout {
         @Override
-        public Layout reversed() {
+        public LevelLayout reversed() {
             return new OfPlaces(levels.reversed());
         }
     }

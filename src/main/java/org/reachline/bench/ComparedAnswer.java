@@ -8,11 +8,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a result that must not depend on the method, the store or the number of nodes. */
-record Answer(BigInteger states, @Nullable BigInteger edges, boolean deadlock, List<Verdict> configurations) {
+record ComparedAnswer(BigInteger states, @Nullable BigInteger edges, boolean deadlock, List<Verdict> configurations) {
     /** Ignores unknown fields, so that other versions of the product can be timed too. */
     static final ObjectMapper JSON = new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-    Answer {
+    ComparedAnswer {
         configurations = Objects.requireNonNullElse(configurations, List.of());
     }
 
@@ -35,7 +35,7 @@ record Answer(BigInteger states, @Nullable BigInteger edges, boolean deadlock, L
     }
 
     /** Tells whether this has the expected totals, and each configuration that the expected answer lists. */
-    boolean agreesWith(Answer expected) {
+    boolean agreesWith(ComparedAnswer expected) {
         return states.equals(expected.states)
                 && sameIfKnown(edges, expected.edges)
                 && deadlock == expected.deadlock

@@ -10,9 +10,9 @@ import org.reachline.generate.plant.Pace;
 import org.reachline.generate.plant.Stage;
 
 /** The declarations of the configuration that runs one route. */
-record Wiring(List<String> instances, List<String> connections, List<String> invariants) {
-    static Wiring of(List<Stage> route, Library library) {
-        Wiring wiring = new Wiring(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+record RouteText(List<String> instances, List<String> connections, List<String> invariants) {
+    static RouteText of(List<Stage> route, Library library) {
+        RouteText wiring = new RouteText(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (int position = 0; position < route.size(); position++) {
             Stage stage = route.get(position);
             Equipment module = library.get(stage.module());

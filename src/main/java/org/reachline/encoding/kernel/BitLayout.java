@@ -4,7 +4,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.State;
 
 /** How the states of one configuration are packed above the {@link Frame}. Immutable. */
-public interface Layout {
+public interface BitLayout {
     /** Returns the position after its highest bit. */
     int endBit();
 
@@ -15,7 +15,7 @@ public interface Layout {
     void unpack(long[] states, int start, State state);
 
     /** Adds a multiple of the tokens of a place in each state of a block to that state's sum. */
-    void addTokens(int place, long factor, Block block, long[] sums);
+    void addTokens(int place, long factor, StateBlock block, long[] sums);
 
     /** Whether a formula is known to hold in every state that it can pack. */
     default boolean alwaysHolds(Formula formula) {

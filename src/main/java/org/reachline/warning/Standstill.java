@@ -8,20 +8,20 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 
 /** Why one basic instance cannot move: a sentence for each of its transitions that comes nearest to firing. */
-public record Waiting(String instance, List<String> reasons) {
+public record Standstill(String instance, List<String> reasons) {
     /** Explains a state in which no step is possible. Instances without transitions are left out. */
-    public static List<Waiting> at(Model model, State state) {
+    public static List<Standstill> at(Model model, State state) {
         Configuration configuration = model.configurations().get(state.configuration());
         Obstacles obstacles = new Obstacles(configuration, state);
         return configuration.instances().stream()
-                .flatMap(Waiting::withDescendants)
+                .flatMap(Standstill::withDescendants)
                 .filter(instance -> !instance.transitions().isEmpty())
-                .map(instance -> new Waiting(
+                .map(instance -> new Standstill(
                         instance.path().isEmpty() ? instance.module() : instance.path(), obstacles.of(instance)))
                 .toList();
     }
 
     private static Stream<Instance> withDescendants(Instance instance) {
-        return Stream.concat(Stream.of(instance), instance.children().stream().flatMap(Waiting::withDescendants));
+        return Stream.concat(Stream.of(instance), instance.children().stream().flatMap(Standstill::withDescendants));
     }
 }

@@ -16,7 +16,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Switch;
 
 /** A model's configurations in groups: those that switches with {@code keep} join are answered together. Immutable. */
-final class Groups {
+final class KeepGroups {
     private final Model model;
 
     /** For each configuration, the indexes of the switches from it. */
@@ -25,7 +25,7 @@ final class Groups {
     /** For each configuration, the one that names its group. */
     private final int[] groups;
 
-    Groups(Model model) {
+    KeepGroups(Model model) {
         this.model = model;
         model.configurations().forEach(_ -> switchesFrom.add(new ArrayList<>()));
         groups = IntStream.range(0, model.configurations().size()).toArray();

@@ -16,7 +16,7 @@ import org.reachline.space.Literal;
  * The signals that pass between levels when only some transitions matter: whether a driver fires, and whether a tested
  * place has enough tokens. It states each local move as a constraint on them.
  */
-final class Signals {
+final class CrossingSignals {
     private final Wiring wiring;
     private final Constraints constraints;
     private final BitSet transitions;
@@ -27,7 +27,7 @@ final class Signals {
 
     private record Shown(int localPlace, int threshold, int signal) {}
 
-    Signals(Wiring wiring, Constraints constraints, BitSet transitions) {
+    CrossingSignals(Wiring wiring, Constraints constraints, BitSet transitions) {
         this.wiring = wiring;
         this.constraints = constraints;
         this.transitions = transitions;

@@ -5,13 +5,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Writes packed states as their significant bytes only, and reads them back. */
-public final class Packing {
+public final class StateBytes {
     /** A buffer has this many bytes after its last state, since states are moved a word at a time. */
     public static final int PADDING_BYTES = Long.BYTES - 1;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private Packing() {}
+    private StateBytes() {}
 
     public static void write(Shape shape, long[] states, int count, byte[] bytes, int offset) {
         int words = shape.words();

@@ -5,10 +5,10 @@ import java.util.Collection;
 import java.util.List;
 
 /** Phrases that messages share. */
-final class Words {
+final class Phrases {
     private static final int MOST_ITEMS = 4;
 
-    private Words() {}
+    private Phrases() {}
 
     /** Writes "a, b and c", or "a, b, c and 7 more" for a long list. The list must not be empty. */
     static String list(Collection<String> items, String conjunction) {

@@ -11,7 +11,7 @@ import org.reachline.explore.Explorer;
 
 /** Looks at a node's disk on a thread of its own, so that a slow disk cannot delay heartbeats. Thread-safe. */
 final class DiskWatch implements AutoCloseable {
-    private static final long PERIOD_MILLIS = 1_000;
+    private static final long PERIOD_MILLIS = 2_000;
     private static final int PROBE_BYTES = 4_096;
 
     private final Path folder;

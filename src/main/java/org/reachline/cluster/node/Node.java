@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final String CATALOG_FOLDER = "catalog";
-    private static final long POLL_MILLIS = 200;
+    private static final long POLL_MILLIS = 1_000;
 
     private final Closer parts;
     private final CatalogMember catalog;

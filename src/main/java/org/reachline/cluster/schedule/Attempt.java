@@ -13,6 +13,7 @@ final class Attempt {
     final List<Seat> seats;
     final int cores;
     final long startedMillis;
+    private final Outlook outlook;
     Progress progress = Progress.NONE;
 
     /** A trial holds no core: it runs for a moment beside other work. */
@@ -28,10 +29,21 @@ final class Attempt {
         this.cores = seats.stream().mapToInt(Seat::threads).sum();
         this.trial = trial;
         this.startedMillis = startedMillis;
+        this.outlook = new Outlook(run.seenStates);
     }
 
     Host coordinator() {
         return seats.getFirst().host();
+    }
+
+    void report(Progress latest) {
+        progress = latest;
+        outlook.see(latest);
+    }
+
+    /** Guesses how many states are still to come, or returns 0. */
+    long remainingStates() {
+        return Math.max(run.spec.expectedStates() - progress.states(), outlook.remainingStates(progress));
     }
 
     boolean trial() {

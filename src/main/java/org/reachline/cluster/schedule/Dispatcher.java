@@ -13,6 +13,9 @@ import java.util.OptionalLong;
 final class Dispatcher {
     private static final long BYTES_PER_STATE = 12;
 
+    /** A run leaves a core for each other that waits, but may always have a quarter of the cluster. */
+    private static final int CONTENDED_FRACTION = 4;
+
     /** Two cores that exchange states gain too little over one. */
     private static final int SMALLEST_GROUP = 3;
 
@@ -27,6 +30,7 @@ final class Dispatcher {
     private final Attempts attempts;
     private double outstandingStates;
     private OptionalLong blockedSinceMillis = OptionalLong.empty();
+    private OptionalLong backlogSinceMillis = OptionalLong.empty();
 
     Dispatcher(Fleet fleet, Waiting waiting, Attempts attempts) {
         this.fleet = fleet;
@@ -41,8 +45,12 @@ final class Dispatcher {
                 .sum();
     }
 
+    Preemption.Wait queueWait(long nowMillis) {
+        return new Preemption.Wait(nowMillis - backlogSinceMillis.orElse(nowMillis), blockedMillis(nowMillis));
+    }
+
     /** Returns for how long runs have waited with none of them starting. */
-    long blockedMillis(long nowMillis) {
+    private long blockedMillis(long nowMillis) {
         return nowMillis - blockedSinceMillis.orElse(nowMillis);
     }
 
@@ -58,12 +66,14 @@ final class Dispatcher {
             List<Seat> seats = place(run, Placement.preferredBy(run, usable), nowMillis);
             if (seats.isEmpty()) {
                 blockedSinceMillis = OptionalLong.of(blockedSinceMillis.orElse(nowMillis));
+                backlogSinceMillis = OptionalLong.of(backlogSinceMillis.orElse(nowMillis));
                 return;
             }
             blockedSinceMillis = OptionalLong.empty();
             attempts.start(claim, seats, false, usable);
         }
         blockedSinceMillis = OptionalLong.empty();
+        backlogSinceMillis = OptionalLong.empty();
     }
 
     /** A run that has run out of memory may be unbounded. It gets more only if it is needed, and most of it last. */
@@ -106,11 +116,12 @@ final class Dispatcher {
         }
         double share = 2.0 * totalCores * run.size() / Math.max(1, outstandingStates);
         double useful = (double) run.size() / Run.STATES_FOR_ONE_CORE;
-        int cores = (int) Math.min(useful, waiting.size() > 1 ? Math.min(share, totalCores / 2.0) : share);
+        int leftByOthers = Math.max(totalCores / CONTENDED_FRACTION, totalCores - (waiting.size() - 1));
+        int cores = (int) Math.min(useful, Math.min(share, leftByOthers));
         return cores < SMALLEST_GROUP ? 1 : cores;
     }
 
-    /** The size is only a guess, so it claims at most half of the nodes; running out of memory claims the rest. */
+    /** The size is only a guess, so it claims at most a quarter of the nodes; running out of memory claims the rest. */
     private static int nodesForMemory(Run run, List<Host> hosts) {
         long smallestBytes = hosts.stream().mapToLong(Host::memoryBytes).min().orElseThrow();
         return Math.clamp(
@@ -118,6 +129,6 @@ final class Dispatcher {
                         Math.max(run.spec.expectedStates(), run.seenStates),
                         Math.max(1, smallestBytes / BYTES_PER_STATE)),
                 1,
-                Math.ceilDiv(hosts.size(), 2));
+                Math.ceilDiv(hosts.size(), CONTENDED_FRACTION));
     }
 }

@@ -6,8 +6,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Runs that wait for nodes, each under every job that waits for it.
@@ -25,8 +28,7 @@ final class FairQueue {
                     claim -> claim.job().owner.cores)
             .thenComparing(claim -> !claim.run().confirmed)
             .thenComparingInt(claim -> claim.job().cores)
-            .thenComparingLong(claim -> -claim.run().size() / Run.STATES_FOR_ONE_CORE)
-            .thenComparingLong(claim -> claim.job().sequence());
+            .thenComparingLong(claim -> -claim.run().size() / Run.STATES_FOR_ONE_CORE);
 
     /** A run, and the job whose turn it takes. */
     record Claim(Job job, Run run) {}
@@ -57,10 +59,14 @@ final class FairQueue {
 
     /** Returns the next in turn. The queue must not be empty. */
     Claim first() {
-        return byJob.entrySet().stream()
-                .map(entry -> new Claim(entry.getKey(), entry.getValue().first()))
-                .min(BETWEEN_JOBS)
+        return claims().min(BETWEEN_JOBS.thenComparingLong(claim -> claim.job().sequence()))
                 .orElseThrow();
+    }
+
+    /** Returns the next in turn among some jobs, but with new jobs before old ones. */
+    Optional<Claim> newestOf(Predicate<Job> jobs) {
+        return claims().filter(claim -> jobs.test(claim.job()))
+                .min(BETWEEN_JOBS.thenComparingLong(claim -> -claim.job().sequence()));
     }
 
     int size() {
@@ -73,5 +79,10 @@ final class FairQueue {
 
     boolean hasJobOtherThan(Job job) {
         return byJob.size() > (byJob.containsKey(job) ? 1 : 0);
+    }
+
+    private Stream<Claim> claims() {
+        return byJob.entrySet().stream()
+                .map(entry -> new Claim(entry.getKey(), entry.getValue().first()));
     }
 }

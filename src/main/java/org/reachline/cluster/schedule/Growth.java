@@ -15,8 +15,8 @@ final class Growth {
     /** The least age of an attempt that has been moved before, or that composition may still overtake. */
     private static final long LATER_MOVE_MILLIS = 3_000;
 
-    /** An attempt this old is worth moving for half as many cores again; a younger one only for twice as many. */
-    private static final long LONG_MILLIS = 10_000;
+    /** A move must promise to end this many times sooner. */
+    private static final double MARGIN = 1.25;
 
     private static final int SMALLEST_GROUP = 4;
     private static final long LEAST_FRONTIER = 2_000;
@@ -25,13 +25,24 @@ final class Growth {
     /** With no more states than this for each new core, starting over is quicker than a checkpoint. */
     private static final long REDONE_STATES_PER_CORE = 250_000;
 
+    /** Nodes often join together, and one move onto all of them is cheaper than several. */
+    private static final long JOINING_MILLIS = 500;
+
     private final Attempts attempts;
+    private long holdUntilMillis = Long.MIN_VALUE;
 
     Growth(Attempts attempts) {
         this.attempts = attempts;
     }
 
+    void joined(long nowMillis) {
+        holdUntilMillis = nowMillis + JOINING_MILLIS;
+    }
+
     void grow(List<Host> usable, long nowMillis) {
+        if (nowMillis < holdUntilMillis) {
+            return;
+        }
         int totalCores = usable.stream().mapToInt(Host::cores).sum();
         int freeCores = usable.stream().mapToInt(Host::freeCores).sum()
                 - attempts.all().stream()
@@ -39,19 +50,18 @@ final class Growth {
                         .sum();
         double allRemaining = attempts.all().stream()
                 .filter(attempt -> attempt.run.confirmed)
-                .mapToDouble(Growth::remainingStates)
+                .mapToDouble(Growth::weight)
                 .sum();
         List<Attempt> ripe = attempts.all().stream()
                 .filter(attempt -> ripe(attempt, nowMillis))
-                .sorted(Comparator.comparingLong(Growth::remainingStates).reversed())
+                .sorted(Comparator.comparingLong(Growth::weight).reversed())
                 .toList();
         for (Attempt attempt : ripe) {
-            int share = (int) Math.round(totalCores * (remainingStates(attempt) / allRemaining));
+            int share = (int) Math.round(totalCores * (weight(attempt) / allRemaining));
             int cores = Math.min(
                     Math.min(Math.max(share, SMALLEST_GROUP * attempt.cores), attempt.cores + freeCores),
                     Math.min(usefulCores(attempt.progress), attempt.run.setbacks.mostCores(nowMillis)));
-            double leastGain = nowMillis - attempt.startedMillis < LONG_MILLIS ? 2 : 1.5;
-            if (cores >= leastGain * attempt.cores && cores >= Math.min(SMALLEST_GROUP, totalCores)) {
+            if (pays(attempt, cores) && cores >= Math.min(SMALLEST_GROUP, totalCores)) {
                 freeCores -= cores - attempt.cores;
                 move(attempt, cores, nowMillis);
             }
@@ -78,11 +88,15 @@ final class Growth {
                 && nowMillis - attempt.startedMillis >= leastAgeMillis;
     }
 
-    /** With nothing better to go by, a run is taken to have as much ahead of it as behind it. */
-    private static long remainingStates(Attempt attempt) {
-        long states = attempt.progress.states();
-        long expected = attempt.run.spec.expectedStates();
-        return Math.max(Run.STATES_FOR_ONE_CORE, expected > states ? expected - states : states);
+    /** An attempt that has only just begun still has a share kept for it. */
+    private static long weight(Attempt attempt) {
+        return Math.max(Run.STATES_FOR_ONE_CORE, attempt.remainingStates());
+    }
+
+    /** A new group takes about as long to read the stored states as to explore them, so much must be left to gain. */
+    private static boolean pays(Attempt attempt, int cores) {
+        double remaining = (double) attempt.remainingStates();
+        return remaining / attempt.cores > MARGIN * (attempt.progress.states() + remaining) / cores;
     }
 
     /** A narrow graph cannot keep many cores busy, but one whose frontier is much of its states is still widening. */

@@ -75,6 +75,7 @@ public final class Scheduler {
     public void join(Report.Hello hello, Consumer<Order> orders) {
         fleet.add(new Host(hello, orders));
         takeover.joined(now());
+        growth.joined(now());
     }
 
     public void leave(String node) {
@@ -90,18 +91,18 @@ public final class Scheduler {
         host.heardMillis = now();
         host.vitals = vitals;
         vitals.progress()
-                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> attempt.progress = progress));
+                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> attempt.report(progress)));
         reports.forEach(report -> handle(host, report));
     }
 
     /** Starts all that can start. */
     public void dispatch() {
         waiting.wake(now());
-        if (!takingOver && (drivers.undriven() > 0 || waiting.size() > 0)) {
+        if (!takingOver) {
             List<Host> usable = fleet.usable(now());
             drivers.dispatch(fleet.offCatalog(usable), lead.environment().wallMillis());
             dispatcher.dispatch(usable, now());
-            trials.start(usable);
+            trials.start(usable, now());
         }
     }
 
@@ -118,7 +119,7 @@ public final class Scheduler {
         List<Host> usable = fleet.usable(now());
         if (!waiting.queue().isEmpty()) {
             int totalCores = usable.stream().mapToInt(Host::cores).sum();
-            preemption.makeRoom(waiting.queue().first().job(), dispatcher.blockedMillis(now()), totalCores, now());
+            preemption.makeRoom(waiting.queue().first().job(), dispatcher.queueWait(now()), totalCores, now());
         } else {
             growth.grow(usable, now());
         }

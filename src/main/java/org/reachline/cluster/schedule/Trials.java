@@ -1,7 +1,10 @@
 package org.reachline.cluster.schedule;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Lets short tasks pass long ones. Most tasks take milliseconds, but nothing tells which beforehand. So while the queue
@@ -16,6 +19,12 @@ final class Trials {
     /** Trials slow their neighbours, so only one in this many busy nodes has one. */
     private static final int NODES_PER_TRIAL = 16;
 
+    private static final long REST_MILLIS = 4_000;
+
+    /** After a trial has proved long, that job and its owner's older ones get none for a while. */
+    private record Rest(long newestJob, long untilMillis) {}
+
+    private final Map<Owner, Rest> rests = new HashMap<>();
     private final Waiting waiting;
     private final Attempts attempts;
 
@@ -24,7 +33,8 @@ final class Trials {
         this.attempts = attempts;
     }
 
-    void start(List<Host> usable) {
+    void start(List<Host> usable, long nowMillis) {
+        rests.values().removeIf(rest -> rest.untilMillis() <= nowMillis);
         FairQueue promising = waiting.promising();
         if (promising.isEmpty()) {
             return;
@@ -38,8 +48,12 @@ final class Trials {
                 .sorted(Comparator.comparingInt(Trials::largestGroup))
                 .toList();
         for (Host host : open) {
-            if (!promising.isEmpty() && (welcomes(host) || (host.trials == 0 && allowed-- > 0))) {
-                attempts.start(promising.first(), List.of(new Seat(host, 1)), true, usable);
+            if (welcomes(host) || (host.trials == 0 && allowed-- > 0)) {
+                Optional<FairQueue.Claim> next = promising.newestOf(job -> !rests(job));
+                if (next.isEmpty()) {
+                    return;
+                }
+                attempts.start(next.get(), List.of(new Seat(host, 1)), true, usable);
             }
         }
     }
@@ -57,8 +71,14 @@ final class Trials {
                 attempt.promote();
             } else if (attempt.exploring()) {
                 attempt.suspend(nowMillis);
+                rests.put(attempt.payer.owner, new Rest(attempt.payer.sequence(), nowMillis + REST_MILLIS));
             }
         }
+    }
+
+    private boolean rests(Job job) {
+        Rest rest = rests.get(job.owner);
+        return rest != null && job.sequence() <= rest.newestJob();
     }
 
     /** Tells whether a trial would only fill time in which the node idles or waits for its next order. */

@@ -114,8 +114,9 @@ class SchedulingTest {
                 .limit(40)
                 .toList();
         cluster.finish(2 * HOUR_MILLIS);
-        assertThat(night)
-                .allMatch(client -> client.result().status() == Status.COMPLETE && client.tookMillis() < 2 * 80_000);
+        assertThat(night).allMatch(client -> client.result().status() == Status.COMPLETE);
+        assertThat(night.stream().mapToLong(SimulatedClient::tookMillis).max().orElseThrow())
+                .isLessThan(2 * 80_000);
         assertThat(((Result.Unanswered) unbounded.result()).error()).contains("out of memory");
     }
 
@@ -224,6 +225,17 @@ class SchedulingTest {
         SimulatedClient client = cluster.submit("ann", NO_REUSE, tasks(0, 1, 1e8));
         cluster.finish(60_000);
         assertThat(((Result.Unanswered) client.result()).error()).contains("the disk is full");
+    }
+
+    @Test
+    void aTaskThatIsNearlyOverIsNotMoved() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("ann", NO_REUSE, tasks(0, 1, 2e8));
+        cluster.time.pass(42_000);
+        int before = cluster.attempts.size();
+        IntStream.range(0, 4).forEach(_ -> cluster.addNode(1));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(before);
     }
 
     @Test

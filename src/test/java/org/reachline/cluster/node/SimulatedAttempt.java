@@ -12,7 +12,7 @@ import org.reachline.store.Cbor;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 
-/** An exploration that counts up at a steady rate, takes checkpoints, and suffers what happens to its members. */
+/** An exploration that counts up at the pace of its busiest member, takes checkpoints, and suffers what happens to its members. */
 final class SimulatedAttempt implements Engine.Coordinator {
     static final long STATES_PER_CORE_MILLI = 1_000;
     private static final long BYTES_PER_STATE = 12;
@@ -32,6 +32,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private final long rate;
     private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
     private long states;
+    private long stepMillis;
     private long checkpointedMillis;
     private boolean committing;
     private boolean suspending;
@@ -53,6 +54,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
                 ? 0
                 : Cbor.read(log.entries().getFirst(), Count.class).states();
         states = resumedStates;
+        for (int index = 0; index < members.size(); index++) {
+            members.get(index).seated.put(this, spec.members().get(index).threads());
+        }
         scheduleStep();
     }
 
@@ -67,7 +71,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
 
     @Override
     public Progress progress() {
-        return new Progress(states, states / 5);
+        // The frontier rises, peaks half way and falls, as that of a breadth-first search does.
+        return new Progress(states, (long) (states / 5.0 * (1 - (double) states / task.states())));
     }
 
     @Override
@@ -81,7 +86,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
     }
 
     private void scheduleStep() {
-        coordinator.after(Math.clamp((task.states() - states) / rate, 1, STEP_MILLIS), this::step);
+        stepMillis = Math.clamp(Math.ceilDiv(task.states() - states, rate), 1, STEP_MILLIS);
+        coordinator.after(stepMillis, this::step);
     }
 
     private void step() {
@@ -101,7 +107,11 @@ final class SimulatedAttempt implements Engine.Coordinator {
     }
 
     private void explore() {
-        states = Math.min(task.states(), states + rate * STEP_MILLIS);
+        double overbooking = members.stream()
+                .mapToDouble(SimulatedNode.Life::overbooking)
+                .max()
+                .orElseThrow();
+        states = Math.min(task.states(), states + (long) (rate * stepMillis / overbooking));
         long nowMillis = simulation.time.nowMillis();
         if (states > members.size() * SimulatedNode.MEMORY_BYTES / BYTES_PER_STATE) {
             ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));

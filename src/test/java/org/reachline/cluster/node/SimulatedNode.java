@@ -1,8 +1,10 @@
 package org.reachline.cluster.node;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.reachline.cluster.protocol.Environment;
@@ -51,6 +53,10 @@ final class SimulatedNode {
     /** One process. Its events run in order, and not while it is paused. */
     final class Life implements Environment {
         final Roles roles;
+
+        /** The threads that each attempt has here. */
+        final Map<SimulatedAttempt, Integer> seated = new HashMap<>();
+
         private final Queue<Runnable> ready = new ArrayDeque<>();
         private boolean alive = true;
         private long pausedUntilMillis;
@@ -68,6 +74,14 @@ final class SimulatedNode {
 
         SimulatedNode node() {
             return SimulatedNode.this;
+        }
+
+        /** Returns how many times slower than alone its attempts run. */
+        double overbooking() {
+            seated.keySet().removeIf(attempt -> !attempt.running());
+            return Math.max(
+                    1,
+                    seated.values().stream().mapToDouble(Integer::doubleValue).sum() / threads);
         }
 
         boolean alive() {

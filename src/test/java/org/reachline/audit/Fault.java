@@ -11,6 +11,7 @@ enum Fault {
     FLIP_DISK,
     WIPE_DISK,
     OLD_DISK,
+    STALE_MAJORITY,
     PARTITION,
     PARTITION_LEADER,
     ONE_WAY_PARTITION,
@@ -19,17 +20,17 @@ enum Fault {
 
     boolean needsRoot() {
         return switch (this) {
-            case PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK, FULL_DISK -> true;
+            case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK, FULL_DISK -> true;
             default -> false;
         };
     }
 
     /** Whether a member may lose writes that it has acknowledged. The catalog survives that on a minority. */
     boolean losesWrites() {
-        return this == FLIP_DISK || this == WIPE_DISK || this == OLD_DISK;
+        return this == FLIP_DISK || this == WIPE_DISK || this == OLD_DISK || this == STALE_MAJORITY;
     }
 
     boolean aimsAtLeader() {
-        return this == KILL_LEADER || this == PAUSE_LEADER || this == PARTITION_LEADER;
+        return this == KILL_LEADER || this == PAUSE_LEADER || this == PARTITION_LEADER || this == STALE_MAJORITY;
     }
 }

@@ -57,15 +57,24 @@ final class Node {
                 .start();
     }
 
-    void kill() {
+    /** Returns the disk, which is then at rest. */
+    Disk kill() {
         if (process != null) {
             process.destroyForcibly().onExit().join();
             process = null;
         }
+        return disk;
     }
 
     void pause() throws IOException, InterruptedException {
         signal("STOP");
+    }
+
+    /** Copies the disk as a crash would leave it. The node runs afterwards. */
+    void backUpLive() throws IOException, InterruptedException {
+        pause();
+        disk.backUp();
+        run();
     }
 
     /** As an operator finds out: a restarted member counts again once its log says so. */
@@ -74,6 +83,11 @@ final class Node {
         return !member
                 || new String(bytes, logStart, bytes.length - logStart, StandardCharsets.UTF_8)
                         .contains("has caught up");
+    }
+
+    @Override
+    public String toString() {
+        return name;
     }
 
     private void signal(String signal) throws IOException, InterruptedException {

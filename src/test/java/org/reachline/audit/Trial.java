@@ -21,7 +21,7 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
         Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
         var breaches = new ArrayList<Breach>();
         try (var cluster = new Cluster(reachline, machines, nodes, connectionFile)) {
-            var nemesis = new Nemesis(cluster, machines, folder.resolve("faults.log"), seed);
+            var nemesis = new Nemesis(cluster, machines, new FaultLog(folder.resolve("faults.log")), seed);
             nemesis.startCluster();
             recordClients(connectionFile, () -> breaches.addAll(nemesis.inject(faults)));
         }

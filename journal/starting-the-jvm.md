@@ -33,6 +33,24 @@ What did not help, or not enough:
 Through the launcher at load 69, median of 11: 0.95 s locally against 1.80 s without the caches, and 1.23 s on a cluster
 against 1.90 s. Checking that the build is current takes 0.03 s. No run on an idle machine is in this file.
 
+## Working while the arguments are parsed
+
+A log of class initialisation showed picocli taking the first third of a small check, on one thread, and Jackson's and
+TLS's set-up following it in steps of 0.1 to 0.2 s. Two threads now do that set-up meanwhile. picocli is also on the boot
+class path, where it is neither searched for nor verified.
+
+Through the launcher, empty store, seconds as median (least) of 7, load about 60. The processor time stayed the same.
+
+| `check pusher.tnces` | Before | After |
+|---|---|---|
+| Local | 1.03 (0.85) | 0.94 (0.77) |
+| Local, `--json` | 1.19 (0.96) | 0.98 (0.78) |
+| Local, `--json --no-reuse` | 1.19 (1.09) | 0.96 (0.83) |
+| Cluster, `--json` | 1.24 (1.17) | 1.02 (0.91) |
+
+In a separate series at load 70, the JVM alone took 1.10 s as it was, 1.02 s with the boot class path, 1.15 s without
+any verification, 1.48 s with a dynamic CDS archive and 1.68 s without class linking.
+
 ## The collector
 
 The launcher began with the serial collector and a young generation of 64 MB, for a small footprint. A collector log of

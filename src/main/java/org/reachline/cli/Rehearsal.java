@@ -80,6 +80,7 @@ public final class Rehearsal {
     /** Takes the role, and a folder that the caller deletes. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Rehearsal rehearsal = new Rehearsal(Path.of(arguments[1]));
+        WarmUp.start(arguments[0]);
         switch (arguments[0]) {
             case "local" -> rehearsal.check("local", "--cluster=", "--data=" + rehearsal.folder.resolve("data"));
             case "client" -> rehearsal.playClient();

@@ -24,6 +24,12 @@ public final class Json {
 
     private Json() {}
 
+    /** Builds the reader and the writer of a type ahead of their first use. */
+    public static void prepare(Class<?> type) {
+        var _ = MAPPER.readerFor(type);
+        var _ = MAPPER.writerFor(type);
+    }
+
     /** Returns one line. */
     public static String write(Object value) {
         try {

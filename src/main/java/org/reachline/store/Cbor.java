@@ -32,6 +32,12 @@ public final class Cbor {
         }
     }
 
+    /** Builds the reader and the writer of a type ahead of their first use. */
+    public static void prepare(Class<?> type) {
+        var _ = MAPPER.readerFor(type);
+        var _ = MAPPER.writerFor(type);
+    }
+
     public static byte[] write(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);

@@ -34,6 +34,18 @@ final class ClusterCertificate {
         }
     }
 
+    static void loadProviders() {
+        try {
+            var _ = CertificateFactory.getInstance("X.509");
+            var _ = KeyFactory.getInstance("EC");
+            SSLContext context = SSLContext.getInstance(PROTOCOL);
+            context.init(null, new TrustManager[0], null);
+            var _ = context.getDefaultSSLParameters();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JDK lacks " + PROTOCOL, e);
+        }
+    }
+
     X509Certificate certificate() {
         return certificate;
     }

@@ -54,4 +54,9 @@ public record Credentials(String secret, String certificate, String privateKey) 
     public String toString() {
         return "Credentials[hidden]";
     }
+
+    /** Loads the JDK's security providers ahead of their first use. */
+    public static void prepare() {
+        ClusterCertificate.loadProviders();
+    }
 }

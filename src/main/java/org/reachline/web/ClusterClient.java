@@ -19,6 +19,7 @@ import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
+import org.reachline.transport.Credentials;
 import org.reachline.transport.Peer;
 
 /**
@@ -36,6 +37,12 @@ public final class ClusterClient implements AutoCloseable {
 
     ClusterClient(ClusterFile cluster, Patience patience) {
         members = new Failover(cluster, patience);
+    }
+
+    /** Does ahead of time the slow part of opening the first client. */
+    public static void prepare() {
+        Credentials.prepare();
+        Json.prepare(JobRequest.class);
     }
 
     /** Returns the address of the web page on a catalog member. */

@@ -3,8 +3,6 @@ package org.reachline.compose;
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
 @FunctionalInterface
 public interface Budget {
-    Budget UNLIMITED = _ -> {};
-
     /**
      * Returns to let the work go on, blocks to pause it, or throws to end it.
      *

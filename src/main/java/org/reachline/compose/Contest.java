@@ -62,8 +62,8 @@ final class Contest {
         return new Composition(new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components));
     }
 
-    private void used(int configuration, Instance instance, boolean built) {
-        components.add(new ComponentUse(configuration, instance.path(), built));
+    private void used(Instance instance, boolean built) {
+        components.add(new ComponentUse(instance.path(), built));
         budget.used(components.getLast());
     }
 
@@ -86,7 +86,7 @@ final class Contest {
             }
         });
         try {
-            return challenger.run(task, true, (_, _, _) -> {});
+            return challenger.run(task, true, (_, _) -> {});
         } catch (Dismissed | SpaceLimitException _) {
             return null;
         } catch (NoVerdictException failure) {

@@ -110,7 +110,7 @@ public final class GrowingSpace {
     }
 
     /** Returns the state one unit of time later, whether or not a transition is due. */
-    public int later(int number) {
+    private int later(int number) {
         return later(number, 1);
     }
 

@@ -104,9 +104,9 @@ class ComposerAgreementTest {
         Outcome expected = PlainExplorer.explore(task);
         Workshop workshop = new Workshop(new Spaces(Store.NONE), List.of(memory), WALKING);
         for (Outcome actual : List.of(
-                composer.compose(task, Budget.UNLIMITED).outcome(),
-                strained.compose(task, Budget.UNLIMITED).outcome(),
-                new Attempt(workshop, _ -> {}).run(task, true, (_, _, _) -> {}))) {
+                composer.compose(task, _ -> {}).outcome(),
+                strained.compose(task, _ -> {}).outcome(),
+                new Attempt(workshop, _ -> {}).run(task, true, (_, _) -> {}))) {
             Outcomes.assertAgree(task, expected, actual, description);
         }
     }

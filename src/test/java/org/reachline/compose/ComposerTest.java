@@ -40,7 +40,7 @@ class ComposerTest {
     @Test
     void findsAFarDeadlockAmongMoreStatesThanCouldBeExplored() {
         Model model = Models.parse(Lines.wearing(8, 15, 2));
-        Outcome outcome = composer.compose(Task.of(model), Budget.UNLIMITED).outcome();
+        Outcome outcome = composer.compose(Task.of(model), _ -> {}).outcome();
         assertThat(outcome.shares().getFirst().states()).isGreaterThan(BigInteger.TEN.pow(10));
         assertThat(outcome.witnesses()).singleElement().matches(witness -> PlainExplorer.confirms(model, witness));
     }
@@ -146,7 +146,7 @@ class ComposerTest {
     void keepsWithinItsMemoryAndGivesItBack() {
         MemoryPool small = new MemoryPool(1 << 20);
         Task task = Task.of(Models.parse(Lines.endless(6, 40, "")));
-        assertThatThrownBy(() -> new Composer(Store.NONE, small).compose(task, Budget.UNLIMITED))
+        assertThatThrownBy(() -> new Composer(Store.NONE, small).compose(task, _ -> {}))
                 .isInstanceOfSatisfying(
                         NoVerdictException.class,
                         failure -> assertThat(failure.reason()).isEqualTo(NoVerdictException.Reason.OUT_OF_MEMORY));
@@ -172,6 +172,6 @@ class ComposerTest {
     }
 
     private Composition compose(String text) {
-        return composer.compose(Task.of(Models.parse(text)), Budget.UNLIMITED);
+        return composer.compose(Task.of(Models.parse(text)), _ -> {});
     }
 }

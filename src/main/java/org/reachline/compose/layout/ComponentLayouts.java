@@ -134,7 +134,6 @@ final class ComponentLayouts {
                 if (part.site().configuration() == configuration) {
                     levels.add(new ComponentLevel(part.component(), part.found(), ceiling, meter));
                     observer.used(
-                            configuration,
                             part.site().instance(),
                             part.found().map(Spaces.Found::built).orElse(true));
                 }

@@ -26,7 +26,7 @@ public sealed interface LevelLayout {
 
     /** Hears of each instance that becomes a level, and whether its space had to be built. */
     interface Observer {
-        void used(int configuration, Instance instance, boolean built);
+        void used(Instance instance, boolean built);
     }
 
     List<? extends Level> levels();

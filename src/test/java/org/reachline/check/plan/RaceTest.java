@@ -37,7 +37,7 @@ final class RaceTest {
     @Test
     void anExplorationThatAnswersEndsTheComposition() {
         exploration.outcome().complete(OUTCOME);
-        ComponentUse space = new ComponentUse(0, "cyl", true);
+        ComponentUse space = new ComponentUse("cyl", true);
 
         Answer answer = race.decide(budget -> {
             budget.used(space);

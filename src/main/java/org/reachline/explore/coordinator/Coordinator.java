@@ -22,9 +22,6 @@ import org.reachline.explore.message.Plan;
 import org.reachline.explore.table.Shape;
 import org.reachline.model.Model;
 import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * have received all that they sent. There the attempt ends if the frontier is empty, and otherwise may take a checkpoint
  * or a new layout. Between cuts the workers explore with no barrier.
  */
-public final class Coordinator extends Actor implements Exploration {
+public final class Coordinator extends Actor {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final int MAX_RECOVERIES = CheckpointLog.KEPT + 2;
     private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -43,10 +40,7 @@ public final class Coordinator extends Actor implements Exploration {
     private final Plan plan;
     private final Waves waves;
     private final Checkpoints checkpoints;
-    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    private final CompletableFuture<Outcome> published;
-    private volatile Progress progress = Progress.NONE;
-    private volatile boolean suspending;
+    private final Handle handle;
     private @Nullable Ledger ledger;
     private @Nullable Balancer balancer;
     private @Nullable Tracer tracer;
@@ -56,7 +50,7 @@ public final class Coordinator extends Actor implements Exploration {
 
     /** The outcome is held back until {@code freed} completes. */
     public Coordinator(Session session, CheckOptions options, CheckpointLog log, CompletableFuture<Void> freed) {
-        published = freed.thenCompose(_ -> outcome);
+        handle = new Handle(this, freed);
         this.session = session;
         this.options = options;
         plan = session.group().plan();
@@ -80,24 +74,8 @@ public final class Coordinator extends Actor implements Exploration {
                 assignment.spares());
     }
 
-    @Override
-    public CompletableFuture<Outcome> outcome() {
-        return published;
-    }
-
-    @Override
-    public Progress progress() {
-        return progress;
-    }
-
-    @Override
-    public void suspend() {
-        suspending = true;
-    }
-
-    @Override
-    public void cancel() {
-        post(new Message.Failure(NoVerdictException.Reason.CANCELLED, "cancelled"));
+    public Exploration exploration() {
+        return handle;
     }
 
     private void recover() {
@@ -140,7 +118,11 @@ public final class Coordinator extends Actor implements Exploration {
             return;
         }
         LOG.debug(
-                "epoch {}: {} owners by {} bits, at {}", layout.epoch(), layout.owners(), layout.ownerBits(), progress);
+                "epoch {}: {} owners by {} bits, at {}",
+                layout.epoch(),
+                layout.owners(),
+                layout.ownerBits(),
+                handle.progress());
         epoch = layout.epoch();
         waves.send(new Order.Arrange(layout), _ -> restore());
     }
@@ -206,7 +188,8 @@ public final class Coordinator extends Actor implements Exploration {
 
     private boolean checkpointDue() {
         return !checkpoints.busy()
-                && (suspending || now() - checkpointNanos >= TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()));
+                && (handle.suspending()
+                        || now() - checkpointNanos >= TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()));
     }
 
     private void checkpointIfDue() {
@@ -214,7 +197,7 @@ public final class Coordinator extends Actor implements Exploration {
             explore();
             return;
         }
-        boolean handingOver = suspending;
+        boolean handingOver = handle.suspending();
         checkpointNanos = now();
         waves.send(new Order.Cut(), report -> {
             checkpoints.begin(
@@ -252,8 +235,7 @@ public final class Coordinator extends Actor implements Exploration {
         }
         leave();
         Model model = session.task().model();
-        outcome.complete(
-                ledger().outcome(model, complete, traces.witnesses(model, session.graph(ledger().encoding()))));
+        handle.complete(ledger().outcome(model, complete, traces.witnesses(model, session.graph(ledger().encoding()))));
     }
 
     private void poll(Order.Phase phase, Consumer<Counts> then) {
@@ -277,12 +259,12 @@ public final class Coordinator extends Actor implements Exploration {
             lost.forEach(note -> checkpoints.markLost(note.segment()));
             recover();
         } else if (!outgrown.isEmpty()) {
-            LOG.debug("the encoding is outgrown at {}", progress);
+            LOG.debug("the encoding is outgrown at {}", handle.progress());
             startFrom(Manifest.empty(session.graphs()
                     .widen(ledger().encoding(), outgrown.getFirst().source())));
         } else {
             ledger().record(report);
-            progress = ledger().progress();
+            handle.show(ledger().progress());
             report.notesOf(Note.Secured.class).forEach(note -> checkpoints.secured(note.segment()));
         }
         return lost.isEmpty() && outgrown.isEmpty();
@@ -315,7 +297,7 @@ public final class Coordinator extends Actor implements Exploration {
     @Override
     protected void fail(Message.Failure failure) {
         leave();
-        outcome.completeExceptionally(failure.toException());
+        handle.fail(failure);
     }
 
     private void leave() {

@@ -43,7 +43,7 @@ public final class Host {
         }
         Coordinator coordinator = new Coordinator(attempt.session, assignment.options(), checkpoints, attempt.ended);
         spawn(assignment.run(), attempt, Envelope.COORDINATOR, coordinator);
-        return coordinator;
+        return coordinator.exploration();
     }
 
     /** Hands a message to its actor, or drops it. */

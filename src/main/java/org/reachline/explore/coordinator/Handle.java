@@ -1,0 +1,60 @@
+package org.reachline.explore.coordinator;
+
+import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.message.Message;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+
+/** All that passes between a coordinator and whoever started it. Thread-safe. */
+final class Handle implements Exploration {
+    private final Actor coordinator;
+    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private final CompletableFuture<Outcome> published;
+    private volatile Progress progress = Progress.NONE;
+    private volatile boolean suspending;
+
+    /** The outcome is held back until {@code freed} completes. */
+    Handle(Actor coordinator, CompletableFuture<Void> freed) {
+        this.coordinator = coordinator;
+        published = freed.thenCompose(_ -> outcome);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> outcome() {
+        return published;
+    }
+
+    @Override
+    public Progress progress() {
+        return progress;
+    }
+
+    @Override
+    public void suspend() {
+        suspending = true;
+    }
+
+    @Override
+    public void cancel() {
+        coordinator.post(new Message.Failure(NoVerdictException.Reason.CANCELLED, "cancelled"));
+    }
+
+    boolean suspending() {
+        return suspending;
+    }
+
+    void show(Progress progress) {
+        this.progress = progress;
+    }
+
+    void complete(Outcome answer) {
+        outcome.complete(answer);
+    }
+
+    void fail(Message.Failure failure) {
+        outcome.completeExceptionally(failure.toException());
+    }
+}

@@ -2,14 +2,14 @@
 
 ## Problem
 
-The engine needs sound termination, checkpoints, counterexamples and changes of ownership, on up to 1,000 nodes. The design
-brief measured 10 to 12 ms for one lock-step round of 32 small machines, and graphs run to 50,000 levels.
+The engine needs sound termination, checkpoints, counterexamples and changes of ownership, on up to 1,000 nodes. One
+lock-step round of 32 small machines was assumed to take 10 to 12 ms, and graphs run to 50,000 levels.
 
 ## Options
 
 | Option | Built | Why |
 |---|---|---|
-| A barrier for each level | No | At the brief's round time, 50,000 levels cost 500 s. It was not measured here. |
+| A barrier for each level | No | At that round time, 50,000 levels cost 500 s. It was not measured here. |
 | No barrier; two counting waves for termination | No | Checkpoints need a consistent cut anyway |
 | No barrier; hold, drain, and decide at the cut | Yes | One mechanism ends a run, checkpoints it and changes its layout |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Between small machines a byte costs about 10 ns (from the design brief), and a state about 150 ns to explore. With hints, a
+Between small machines a byte costs about 10 ns (assumed, not measured here), and a state about 150 ns to explore. With hints, a
 state emits 1.2 to 1.6 successors of 5 to 6 bytes, so the traffic is still a third of the work.
 
 ## Trials

@@ -1,37 +1,30 @@
 package org.reachline.cluster.node;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.reachline.testing.EventClock;
 
 /** A clock that jumps from one event to the next, and the one source of chance. */
 final class SimulatedTime {
-    private record Event(long atMillis, long sequence, Runnable action) {}
-
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::atMillis).thenComparingLong(Event::sequence));
+    private final EventClock clock = new EventClock();
     final SplittableRandom random;
-    private long nowMillis;
-    private long scheduled;
-    private long steps;
 
     SimulatedTime(long seed) {
         random = new SplittableRandom(seed);
     }
 
     long nowMillis() {
-        return nowMillis;
+        return clock.now();
     }
 
     /** Counts the events so far, which tells apart those of one millisecond. */
     long steps() {
-        return steps;
+        return clock.begun();
     }
 
     void after(long millis, Runnable action) {
-        events.add(new Event(nowMillis + millis, scheduled++, action));
+        clock.after(millis, action);
     }
 
     boolean chance(double probability) {
@@ -48,17 +41,11 @@ final class SimulatedTime {
 
     /** Runs until the condition holds, and tells whether it did within the limit. */
     boolean runUntil(BooleanSupplier done, long limitMillis) {
-        long endMillis = nowMillis + limitMillis;
-        while (!done.getAsBoolean()) {
-            if (events.isEmpty() || events.peek().atMillis() > endMillis) {
-                nowMillis = endMillis;
-                return false;
-            }
-            Event event = events.remove();
-            nowMillis = event.atMillis();
-            steps++;
-            event.action().run();
+        long endMillis = clock.now() + limitMillis;
+        boolean held = clock.runUntil(done, endMillis);
+        if (!held) {
+            clock.skipTo(endMillis);
         }
-        return true;
+        return held;
     }
 }

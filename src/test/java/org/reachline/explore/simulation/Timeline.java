@@ -1,29 +1,25 @@
 package org.reachline.explore.simulation;
 
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.reachline.testing.EventClock;
 
-/** Simulated time: events run in order of their due time, and then in the order they were added. */
+/** Simulated time in nanoseconds, with random delays. */
 final class Timeline {
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::sequence));
+    private final EventClock clock = new EventClock();
     private final SplittableRandom random;
-    private long nowNanos;
-    private long added;
 
     Timeline(SplittableRandom random) {
         this.random = random;
     }
 
     long nowNanos() {
-        return nowNanos;
+        return clock.now();
     }
 
     long added() {
-        return added;
+        return clock.added();
     }
 
     /** Draws a delay of up to this many milliseconds, with short ones far more likely. */
@@ -32,18 +28,11 @@ final class Timeline {
     }
 
     void after(long delayNanos, Runnable action) {
-        events.add(new Event(nowNanos + delayNanos, added++, action));
+        clock.after(delayNanos, action);
     }
 
     /** Runs events until the condition holds, none is left, or the time is up. */
     void runUntil(BooleanSupplier condition, Duration limit) {
-        long endNanos = nowNanos + limit.toNanos();
-        while (!condition.getAsBoolean() && !events.isEmpty() && events.peek().dueNanos() <= endNanos) {
-            Event event = events.remove();
-            nowNanos = event.dueNanos();
-            event.action().run();
-        }
+        clock.runUntil(condition, clock.now() + limit.toNanos());
     }
-
-    private record Event(long dueNanos, long sequence, Runnable action) {}
 }

@@ -18,8 +18,8 @@ import org.reachline.task.Witness;
 /**
  * A task with no names and in canonical order, and the way back. Immutable.
  *
- * <p>The bytes are the whole task, and engines run what they {@link #decode} from them. So equal bytes always mean equal
- * answers, however poor the labelling was.
+ * <p>The bytes are the whole task, and engines run what they {@link #decode} from them. So equal bytes always mean
+ * equal answers, however poor the labelling was.
  */
 public final class CanonicalTask {
     private final Model model;

@@ -67,7 +67,9 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         return keeper.hasCopy();
     }
 
-    /** Tells whether this node is a member that counts again since it started, and lacks nothing that it held before. */
+    /**
+     * Tells whether this node is a member that counts again since it started, and lacks nothing that it held before.
+     */
     public boolean caughtUp() {
         return keeper.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
     }

@@ -18,7 +18,9 @@ import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
-/** What the operator sees of the catalog at one moment: the replies of some nodes, and of all members that they name. */
+/**
+ * What the operator sees of the catalog at one moment: the replies of some nodes, and of all members that they name.
+ */
 record Census(Map<Peer, Request.Look.Reply> replies) {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 

@@ -6,8 +6,8 @@ import java.util.Optional;
 import org.reachline.transport.Peer;
 
 /**
- * What a recovery kept, and so what it may have lost: whatever was acknowledged after {@code lastChange} and reached only
- * members in {@code unheard}.
+ * What a recovery kept, and so what it may have lost: whatever was acknowledged after {@code lastChange} and reached
+ * only members in {@code unheard}.
  *
  * @param source the node whose copy was kept; empty if none had one, and the catalog starts empty
  * @param lastChange when that copy last changed; empty if it never did

@@ -22,8 +22,8 @@ import org.reachline.transport.Peer;
 import org.reachline.web.ApiServer;
 
 /**
- * Plays one of a process's three roles on small models, while the JVM records the classes that later starts in that role
- * are to find ready. The node and the client are played side by side, and meet in their folder.
+ * Plays one of a process's three roles on small models, while the JVM records the classes that later starts in that
+ * role are to find ready. The node and the client are played side by side, and meet in their folder.
  */
 public final class Rehearsal {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();

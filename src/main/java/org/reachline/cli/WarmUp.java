@@ -8,8 +8,8 @@ import org.reachline.task.Outcome;
 import org.reachline.web.ClusterClient;
 
 /**
- * Sets up what a short command is about to need, on other processors, while its arguments are still being parsed. Nothing
- * depends on it: it only fills caches.
+ * Sets up what a short command is about to need, on other processors, while its arguments are still being parsed.
+ * Nothing depends on it: it only fills caches.
  */
 final class WarmUp {
     private WarmUp() {}

@@ -19,8 +19,8 @@ import org.reachline.task.TimeScale;
 /**
  * Makes the packed state graph of one task. Thread-safe.
  *
- * <p>A task that a short probe exhausts gets plain fields. Otherwise a place/transition net gets compact fields, and any
- * other task gets tuples of component states if it can, and compact fields if not.
+ * <p>A task that a short probe exhausts gets plain fields. Otherwise a place/transition net gets compact fields, and
+ * any other task gets tuples of component states if it can, and compact fields if not.
  */
 public final class PackedGraphs implements StateGraphs {
     // Work for a probe, in places copied.

@@ -49,7 +49,10 @@ public record NightManifest(
         }
     }
 
-    /** One revision: its folder, the folder that it was edited from, and its configurations that differ from yesterday's. */
+    /**
+     * One revision: its folder, the folder that it was edited from, and its configurations that differ from
+     * yesterday's.
+     */
     public record Revision(
             String folder,
             String owner,

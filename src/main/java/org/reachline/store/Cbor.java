@@ -11,7 +11,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Turns records into bytes and back, for messages and stored values. A sealed type needs only {@code @JsonTypeInfo}. */
+/**
+ * Turns records into bytes and back, for messages and stored values. A sealed type needs only {@code @JsonTypeInfo}.
+ */
 public final class Cbor {
     private static final CBORMapper MAPPER = CBORMapper.builder(CBORFactory.builder()
                     .streamReadConstraints(ReadLimits.JACKSON)

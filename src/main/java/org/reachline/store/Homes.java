@@ -13,7 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.reachline.transport.Peer;
 
-/** Chooses the nodes that hold a key, by rendezvous hashing, and passes over those that have just failed. Thread-safe. */
+/**
+ * Chooses the nodes that hold a key, by rendezvous hashing, and passes over those that have just failed. Thread-safe.
+ */
 final class Homes {
     static final int COPIES = 2;
 

@@ -7,7 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A node's incoming links. When they are too many, those that have not proved the secret give way. Runs on the I/O thread. */
+/**
+ * A node's incoming links. When they are too many, those that have not proved the secret give way. Runs on the I/O
+ * thread.
+ */
 @ChannelHandler.Sharable
 final class Acceptor extends ChannelInitializer<Channel> {
     static final int MAX_LINKS = 8192;

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One end of a connection. It carries frames once the handshake is done, and any error closes it. Runs on the I/O thread. */
+/**
+ * One end of a connection. It carries frames once the handshake is done, and any error closes it. Runs on the I/O
+ * thread.
+ */
 abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits OutgoingLink, IncomingLink {
     /** Time is counted in ticks of the I/O thread, so that a pause of this process is not held against its peers. */
     static final Duration TICK = Duration.ofSeconds(1);

@@ -37,7 +37,9 @@ final class LinkEncryption {
                 SslContextBuilder.forServer(cluster.get().key(), cluster.get().certificate())));
     }
 
-    /** Rehearses a TLS handshake if links at this address need one, so that the first link does not pay for loading it. */
+    /**
+     * Rehearses a TLS handshake if links at this address need one, so that the first link does not pay for loading it.
+     */
     void prepareFor(InetAddress address) {
         if (mayBePlain.test(address)) {
             return;

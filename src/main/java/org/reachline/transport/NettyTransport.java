@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link Transport} over TCP, on one I/O thread, which also completes all futures.
  *
- * <p>Both ends of every link prove the cluster's secret, and links beyond loopback use TLS. Messages of one topic to one
- * peer keep their order for as long as their link lasts. Topics share neither links nor queues.
+ * <p>Both ends of every link prove the cluster's secret, and links beyond loopback use TLS. Messages of one topic to
+ * one peer keep their order for as long as their link lasts. Topics share neither links nor queues.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
     /** A topic takes a message while it holds less than this for all peers together. */

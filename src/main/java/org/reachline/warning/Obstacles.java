@@ -13,7 +13,10 @@ import org.reachline.model.Transition;
 record Obstacles(Configuration configuration, State state) {
     private static final int MOST_ITEMS = 5;
 
-    /** Explains the transitions that have their tokens; failing those, the ones that have some; failing those, why none has. */
+    /**
+     * Explains the transitions that have their tokens; failing those, the ones that have some; failing those, why none
+     * has.
+     */
     List<String> of(Instance instance) {
         List<Transition> all = instance.transitions().stream()
                 .map(configuration.transitions()::get)

@@ -18,7 +18,9 @@ import org.reachline.model.Transition;
 import org.reachline.task.Share;
 import org.reachline.warning.Warning.Kind;
 
-/** Finds the signs that a fully checked model passes for the wrong reason. Its cost does not grow with the state count. */
+/**
+ * Finds the signs that a fully checked model passes for the wrong reason. Its cost does not grow with the state count.
+ */
 public final class Warnings {
     private static final int MOST_OF_A_KIND = 50;
 
@@ -38,7 +40,9 @@ public final class Warnings {
                 .toList();
     }
 
-    /** Returns the warnings, causes before their likely effects, given a share for each of the model's configurations. */
+    /**
+     * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
+     */
     public static List<Warning> of(ParsedModel parsed, List<Share> shares) {
         Warnings warnings = new Warnings(parsed.model(), shares);
         return Stream.of(

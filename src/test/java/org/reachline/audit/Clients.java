@@ -58,7 +58,9 @@ final class Clients implements AutoCloseable {
         repeat("reader", RETRY_PAUSE, (_, random) -> readAgain(random));
     }
 
-    /** Call once the faults have stopped. Waits for every job, reads it once more, and lists the jobs at each member. */
+    /**
+     * Call once the faults have stopped. Waits for every job, reads it once more, and lists the jobs at each member.
+     */
     void finish() throws IOException, InterruptedException, ExecutionException {
         deadlineNanos = System.nanoTime() + TIME_TO_END.toNanos();
         finishing = true;

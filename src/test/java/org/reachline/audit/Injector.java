@@ -59,7 +59,9 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
         }
     }
 
-    /** Leaves a majority of members up, none of which holds the last acknowledged writes. Plain Raft would lose those. */
+    /**
+     * Leaves a majority of members up, none of which holds the last acknowledged writes. Plain Raft would lose those.
+     */
     private void leaveStaleMajority(Node forgetful, List<Node> others) throws IOException, InterruptedException {
         List<Node> behind = others.stream()
                 .filter(Node::isMember)

@@ -52,7 +52,9 @@ final class History {
         assertThat(violations).isEmpty();
     }
 
-    /** Checks that a lead holds an unbroken chain with all that earlier terms have acknowledged, and returns its length. */
+    /**
+     * Checks that a lead holds an unbroken chain with all that earlier terms have acknowledged, and returns its length.
+     */
     long check(Catalog.Lead lead) {
         Map<Long, Long> promised = Map.copyOf(acknowledged);
         SortedMap<String, byte[]> chain = lead.scan("link/");

@@ -64,8 +64,8 @@ public final class Draft {
     }
 
     /**
-     * Returns a model, again within {@link RandomModels#STATE_LIMIT}, with one change to a net, invariant, switch or rule
-     * that shows in the flattened model. Its answer may still be the same.
+     * Returns a model, again within {@link RandomModels#STATE_LIMIT}, with one change to a net, invariant, switch or
+     * rule that shows in the flattened model. Its answer may still be the same.
      */
     public Draft changed(long seed) {
         Dice dice = new Dice(seed);

@@ -24,7 +24,9 @@ import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
-/** Answers a task by breadth-first search with the interpreter: the yardstick for every engine. Witnesses are shortest. */
+/**
+ * Answers a task by breadth-first search with the interpreter: the yardstick for every engine. Witnesses are shortest.
+ */
 public final class PlainExplorer {
     private static final long DEFAULT_LIMIT = 2_000_000;
 

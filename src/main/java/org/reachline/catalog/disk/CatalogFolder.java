@@ -20,7 +20,8 @@ import org.reachline.store.Folders;
 
 /**
  * A node's folder for the catalog: a {@link Copy} under the number of its generation, and the latest copies that were
- * set aside, each in a folder with a rising number. A crash at any point leaves the old copy or the new one. For one thread at a time.
+ * set aside, each in a folder with a rising number. A crash at any point leaves the old copy or the new one. For one
+ * thread at a time.
  */
 public record CatalogFolder(Path folder) {
     private static final int MOST_SET_ASIDE = 20;

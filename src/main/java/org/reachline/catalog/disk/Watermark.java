@@ -14,8 +14,8 @@ import org.reachline.store.DurableFiles;
  * How far a catalog's only member has acknowledged its log. With nobody to ask, this is how it tells a damaged end from
  * one that a crash tore before it was acknowledged. Thread-safe.
  *
- * <p>The mark is the name of an empty file, so it cannot be torn. It is raised after the log is synced and is not synced
- * itself: a power cut may leave it too low, never too high.
+ * <p>The mark is the name of an empty file, so it cannot be torn. It is raised after the log is synced and is not
+ * synced itself: a power cut may leave it too low, never too high.
  */
 public final class Watermark {
     private static final String PREFIX = "acknowledged-";

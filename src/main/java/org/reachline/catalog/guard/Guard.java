@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The guard of one run of a member. It is kept in memory only, so each run starts without a floor. Thread-safe.
  *
- * <p>A vote that a member cast just before it restarted may still be counted in an election that no survey shows. To end
- * such elections, a member votes only for a candidate that got its current ticket before the election began, and it
+ * <p>A vote that a member cast just before it restarted may still be counted in an election that no survey shows. To
+ * end such elections, a member votes only for a candidate that got its current ticket before the election began, and it
  * draws a new ticket whenever it answers the survey of a new run.
  */
 public final class Guard {

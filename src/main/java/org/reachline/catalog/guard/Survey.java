@@ -46,8 +46,8 @@ public record Survey(Standing own, List<Standing> others) {
     }
 
     /**
-     * Returns a leader beyond whose term a majority of the whole group, not counting this member, has not moved. No later
-     * leader was elected, then, and this one holds all that this member ever acknowledged.
+     * Returns a leader beyond whose term a majority of the whole group, not counting this member, has not moved. No
+     * later leader was elected, then, and this one holds all that this member ever acknowledged.
      */
     private Optional<Standing> confirmedLeader() {
         return others.stream()

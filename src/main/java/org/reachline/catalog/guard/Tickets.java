@@ -13,7 +13,9 @@ public final class Tickets {
         latest.put(voter, ticket);
     }
 
-    /** Returns the ticket that was held when the first vote of this term was asked for, or else one that no voter takes. */
+    /**
+     * Returns the ticket that was held when the first vote of this term was asked for, or else one that no voter takes.
+     */
     public synchronized long forElection(long term, String voter) {
         if (term > electionTerm) {
             electionTerm = term;

@@ -78,7 +78,9 @@ public sealed interface Request<R> {
         }
     }
 
-    /** Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0. */
+    /**
+     * Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0.
+     */
     record Restart(Group successors) implements Request<Long> {
         @Override
         public Class<Long> replyType() {

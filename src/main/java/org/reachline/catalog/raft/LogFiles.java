@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks the log's files before Ratis opens them. Ratis reports damage with exceptions of any kind. It would also accept a
- * log that ends before its snapshot, append after the gap, and refuse the result at the next start.
+ * Checks the log's files before Ratis opens them. Ratis reports damage with exceptions of any kind. It would also
+ * accept a log that ends before its snapshot, append after the gap, and refuse the result at the next start.
  */
 final class LogFiles {
     private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
@@ -33,8 +33,8 @@ final class LogFiles {
     private LogFiles() {}
 
     /**
-     * Deletes the files that the snapshot covers, and returns where the log ends. Throws {@link DamageException} unless the
-     * other files continue the snapshot, and are whole but for the end of the last.
+     * Deletes the files that the snapshot covers, and returns where the log ends. Throws {@link DamageException} unless
+     * the other files continue the snapshot, and are whole but for the end of the last.
      */
     static Position inspect(Path folder, Position snapshot) throws IOException {
         Position end = snapshot;

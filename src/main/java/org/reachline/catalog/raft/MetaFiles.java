@@ -12,8 +12,8 @@ import org.reachline.store.DurableFiles;
 
 /**
  * Renews Ratis's two small files before it starts. They have no checksum, and on a full disk Ratis replaces them with
- * empty ones. Neither holds anything that a member must remember: the guard makes up for a forgotten term or vote, and the
- * group file has the members.
+ * empty ones. Neither holds anything that a member must remember: the guard makes up for a forgotten term or vote, and
+ * the group file has the members.
  */
 final class MetaFiles {
     private static final Pattern STORED_TERM = Pattern.compile("^term=([0-9]{1,18})$", Pattern.MULTILINE);

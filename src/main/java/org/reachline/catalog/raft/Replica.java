@@ -169,8 +169,8 @@ public final class Replica implements AutoCloseable {
     }
 
     /**
-     * Adds or removes one member, as the leader. A leader elected in the middle of a change skips Ratis's joint step, which
-     * is safe only because any majorities of two groups that differ by one member overlap.
+     * Adds or removes one member, as the leader. A leader elected in the middle of a change skips Ratis's joint step,
+     * which is safe only because any majorities of two groups that differ by one member overlap.
      */
     public CompletableFuture<Void> regroup(Group wanted) throws IOException {
         Group current = group();

@@ -110,7 +110,9 @@ final class TableMachine extends BaseStateMachine {
         }
     }
 
-    /** Is called by the log's one thread before each sync. Ratis syncs its files, but never the names in their folder. */
+    /**
+     * Is called by the log's one thread before each sync. Ratis syncs its files, but never the names in their folder.
+     */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
         try {

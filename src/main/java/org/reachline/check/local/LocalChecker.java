@@ -26,7 +26,9 @@ import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 
-/** Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe. */
+/**
+ * Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe.
+ */
 public final class LocalChecker implements AutoCloseable {
     /** Models are read only as they are needed to keep the threads busy, since each takes room. */
     private static final int OPEN_JOBS_PER_THREAD = 4;

@@ -8,7 +8,10 @@ import org.reachline.check.TaskRun;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 
-/** A task in the hands of a {@link LocalRunner}, whose thread alone reads and writes its fields unless they are volatile. */
+/**
+ * A task in the hands of a {@link LocalRunner}, whose thread alone reads and writes its fields unless they are
+ * volatile.
+ */
 final class LocalRun implements TaskRun {
     final byte[] task;
     final CheckOptions options;

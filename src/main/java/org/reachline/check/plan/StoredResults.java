@@ -11,7 +11,10 @@ import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 
-/** The outcomes and forecasts in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go on in the background. */
+/**
+ * The outcomes and forecasts in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
+ * on in the background.
+ */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] FORECAST = "forecast 1 ".getBytes(StandardCharsets.US_ASCII);

@@ -34,7 +34,10 @@ public final class Reporting {
     @Option(names = "--junit", paramLabel = "FILE", description = "Also write the results as JUnit XML.")
     private @Nullable Path junit;
 
-    /** Starts the work once the outputs are known to be writable, prints its results in order, and returns the exit code. */
+    /**
+     * Starts the work once the outputs are known to be writable, prints its results in order, and returns the exit
+     * code.
+     */
     public int report(CommandLine command, Supplier<List<Ticket>> work) throws IOException {
         TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces);
         JUnitReport suites = new JUnitReport();

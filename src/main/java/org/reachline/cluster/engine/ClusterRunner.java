@@ -20,7 +20,10 @@ import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 
-/** Has one job's tasks answered: from the store if it can, and otherwise by whichever nodes the leader picks. Thread-safe. */
+/**
+ * Has one job's tasks answered: from the store if it can, and otherwise by whichever nodes the leader picks.
+ * Thread-safe.
+ */
 final class ClusterRunner implements TaskRunner {
     private final String job;
     private final Engine.TaskRequests requests;

@@ -148,7 +148,9 @@ public final class JobLedger {
         return Records.read(lead.get(RESULT + job.id()).orElseThrow(), Packed.class);
     }
 
-    /** Forgets the jobs that are past their retention, and as many more as it takes to keep a quarter of the room free. */
+    /**
+     * Forgets the jobs that are past their retention, and as many more as it takes to keep a quarter of the room free.
+     */
     public void forgetOldJobs() {
         Set<String> deletes = new HashSet<>();
         for (int count = 0; count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst()); count++) {

@@ -22,7 +22,9 @@ final class Patience {
         }
     }
 
-    /** Returns three times the longest recent silence that ended well, or the longest wait if many are quiet at once. */
+    /**
+     * Returns three times the longest recent silence that ended well, or the longest wait if many are quiet at once.
+     */
     long millis(int quietNodes, int nodes) {
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
         return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, Heartbeats.DEAD_MILLIS, LONGEST_MILLIS);

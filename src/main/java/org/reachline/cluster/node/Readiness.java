@@ -9,7 +9,9 @@ import org.reachline.transport.Transport;
 public final class Readiness {
     private Readiness() {}
 
-    /** Completes with whether the node is in session with the leader and, if asked, a catalog member that has caught up. */
+    /**
+     * Completes with whether the node is in session with the leader and, if asked, a catalog member that has caught up.
+     */
     public static CompletableFuture<Boolean> of(Peer node, boolean asMember, Transport transport) {
         return new RemoteJobService(transport, () -> Optional.of(node))
                 .ready(asMember)

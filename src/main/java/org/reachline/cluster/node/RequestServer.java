@@ -11,7 +11,9 @@ import org.reachline.cluster.leader.Desk;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.store.Cbor;
 
-/** Takes requests from the transport to this node's roles. Thread-safe. Every request is answered within a time limit. */
+/**
+ * Takes requests from the transport to this node's roles. Thread-safe. Every request is answered within a time limit.
+ */
 final class RequestServer {
     /** How long the leader has for a request, beyond the wait that it asks for. */
     static final Duration TIME_LIMIT = Duration.ofSeconds(5);

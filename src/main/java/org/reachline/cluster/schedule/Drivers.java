@@ -17,7 +17,9 @@ final class Drivers {
     /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
     private static final int JOBS_PER_NODE = 16;
 
-    /** Jobs go to this many nodes while those have room: each new driver must compile the code and link to the store. */
+    /**
+     * Jobs go to this many nodes while those have room: each new driver must compile the code and link to the store.
+     */
     private static final int USUAL_DRIVERS = 48;
 
     private static final int MOST_LOST_DRIVERS = 30;

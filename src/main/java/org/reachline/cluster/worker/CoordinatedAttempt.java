@@ -14,7 +14,10 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Progress;
 
-/** An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's thread. */
+/**
+ * An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's
+ * thread.
+ */
 final class CoordinatedAttempt implements CheckpointLog {
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
 

@@ -49,7 +49,10 @@ public interface Engine {
         void cancel();
     }
 
-    /** How a driver has its tasks answered. Thread-safe. A run is asked for again only after it was withdrawn or answered. */
+    /**
+     * How a driver has its tasks answered. Thread-safe. A run is asked for again only after it was withdrawn or
+     * answered.
+     */
     interface TaskRequests {
         CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed);
 

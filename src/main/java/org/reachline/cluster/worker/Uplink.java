@@ -37,7 +37,9 @@ final class Uplink {
     private long seekAtMillis = Long.MIN_VALUE;
     private int turn;
 
-    /** The nonce is negative and differs at each start, so that no offer to an earlier process is taken for one to this. */
+    /**
+     * The nonce is negative and differs at each start, so that no offer to an earlier process is taken for one to this.
+     */
     Uplink(Peer self, List<Peer> members, long nonce, Environment environment) {
         this.self = self;
         this.environment = environment;

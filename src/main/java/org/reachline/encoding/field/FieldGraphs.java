@@ -35,7 +35,9 @@ public final class FieldGraphs {
         return structures.get().get(configuration).bound(place);
     }
 
-    /** Returns a graph that takes no time to make: each place has a field of the given width, and there are no hints. */
+    /**
+     * Returns a graph that takes no time to make: each place has a field of the given width, and there are no hints.
+     */
     public StateGraph simple(int[][] widths) {
         List<List<Field>> fields = new ArrayList<>();
         for (int[] placeWidths : widths) {

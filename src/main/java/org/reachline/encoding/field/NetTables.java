@@ -42,7 +42,9 @@ final class NetTables {
             MaskTable[] room,
             long[] skipped,
             long[] undoing) {
-        /** Keeps the lowest bit of each run of equal effects: a carry from its start passes the zeros and stops there. */
+        /**
+         * Keeps the lowest bit of each run of equal effects: a carry from its start passes the zeros and stops there.
+         */
         long withoutTwins(long mask) {
             long runEnds = runStarts >>> 1;
             return mask & ((~mask & ~runEnds) + runStarts);

@@ -14,8 +14,8 @@ public final class Footprint {
     private final boolean alone;
 
     /**
-     * One place's part in the steps. If {@code exact}, they need from {@code least} to {@code most} tokens there and add
-     * {@code change}, and nothing else about the place matters.
+     * One place's part in the steps. If {@code exact}, they need from {@code least} to {@code most} tokens there and
+     * add {@code change}, and nothing else about the place matters.
      */
     public record Use(boolean writes, boolean exact, long least, long most, long change) {
         private static final long UNLIMITED = 1L << 40;

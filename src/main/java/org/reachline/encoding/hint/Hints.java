@@ -13,16 +13,17 @@ import org.reachline.encoding.step.Nets;
  * Says which steps of a state need not be emitted, given the step that first reached it. Immutable.
  *
  * <p>A step has the rank of the spontaneous transition that starts it, and gives its result the hint of that rank.
- * Suppose that s was first reached from p by waiting d and firing a. A step b that leaves s <em>with no wait</em> may be
- * skipped if it undoes a, so that its result is p. It may also be skipped if rank(b) &lt; rank(a) and the two swap: b
- * can fire in p after waiting d, and then a, with no further wait, leads to the same state.
+ * Suppose that s was first reached from p by waiting d and firing a. A step b that leaves s <em>with no wait</em> may
+ * be skipped if it undoes a, so that its result is p. It may also be skipped if rank(b) &lt; rank(a) and the two swap:
+ * b can fire in p after waiting d, and then a, with no further wait, leads to the same state.
  *
- * <p>No state is lost, in whatever order the search runs. Claim: the result of every step b of every stored state s gets
- * stored. Induct on rank(b) from the top down, and within a rank on the time at which s was stored. If b is emitted or
- * undoes a, there is nothing to show. Otherwise p was stored before s, so the result q of b in p gets stored, by the
- * inner induction. The step a leaves q and has a higher rank, so its result gets stored, by the outer one; and that is
- * the result of b in s. Switches are never skipped and give the hint 0, which skips nothing. A step that swaps is also a
- * step of an earlier state, so each transition that is ever forced is in some step that is not skipped.
+ * <p>No state is lost, in whatever order the search runs. Claim: the result of every step b of every stored state s
+ * gets stored. Induct on rank(b) from the top down, and within a rank on the time at which s was stored. If b is
+ * emitted or undoes a, there is nothing to show. Otherwise p was stored before s, so the result q of b in p gets
+ * stored, by the inner induction. The step a leaves q and has a higher rank, so its result gets stored, by the outer
+ * one; and that is the result of b in s. Switches are never skipped and give the hint 0, which skips nothing. A step
+ * that swaps is also a step of an earlier state, so each transition that is ever forced is in some step that is not
+ * skipped.
  *
  * <p>Neighbouring ranks share a hint when bits are short; it skips what all of them allow.
  */
@@ -100,7 +101,8 @@ public final class Hints {
     }
 
     /**
-     * Returns the most bits, up to those that give each rank its own hint, that do not cost another word. Concurrent steps get none.
+     * Returns the most bits, up to those that give each rank its own hint, that do not cost another word. Concurrent
+     * steps get none.
      *
      * @param sizeWith the size of a packed state with so many bits of hint
      */

@@ -11,9 +11,9 @@ import java.util.Map;
 import org.reachline.encoding.step.Net;
 
 /**
- * An order of a configuration's places and spontaneous transitions. Those that belong together stand close, low ranks go
- * with low places, and tokens flow mostly towards high ranks, since hints cannot skip a step that a higher one enabled.
- * Transitions with the same effect are mostly neighbours. Immutable.
+ * An order of a configuration's places and spontaneous transitions. Those that belong together stand close, low ranks
+ * go with low places, and tokens flow mostly towards high ranks, since hints cannot skip a step that a higher one
+ * enabled. Transitions with the same effect are mostly neighbours. Immutable.
  */
 public final class Ranking {
     private final int[] positions;

@@ -10,8 +10,8 @@ import org.reachline.encoding.step.Nets;
 import org.reachline.model.Switch;
 
 /**
- * Fits the pieces of all configurations together, so that each switch carries whole parts into parts that hold all their
- * states. It cuts finer where it must. For one use by one thread.
+ * Fits the pieces of all configurations together, so that each switch carries whole parts into parts that hold all
+ * their states. It cuts finer where it must. For one use by one thread.
  */
 final class Assembler {
     private final Nets nets;

@@ -14,8 +14,8 @@ import org.reachline.space.GrowingSpace;
 import org.reachline.space.Spaces;
 
 /**
- * Cuts a configuration into the largest instances whose spaces are small enough for tables. What it finds does not depend
- * on what is stored. For one use by one thread.
+ * Cuts a configuration into the largest instances whose spaces are small enough for tables. What it finds does not
+ * depend on what is stored. For one use by one thread.
  */
 final class Cutter {
     /** A space of up to this many states is built faster than it is fetched. */

@@ -6,8 +6,8 @@ import org.reachline.encoding.kernel.Frame;
 import org.reachline.model.State;
 
 /**
- * A component of a configuration with its numbered local states: all that any environment reaches, or all up to a cap on
- * its tokens. Immutable; callers do not change its arrays.
+ * A component of a configuration with its numbered local states: all that any environment reaches, or all up to a cap
+ * on its tokens. Immutable; callers do not change its arrays.
  *
  * @param places the configuration's index of each local place
  * @param transitions its own, by their indexes in the configuration

@@ -17,7 +17,9 @@ import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 
-/** Packs a configuration's state as the number of each part's local state. The declared marking is all zeros. Immutable. */
+/**
+ * Packs a configuration's state as the number of each part's local state. The declared marking is all zeros. Immutable.
+ */
 final class PartLayout implements BitLayout {
     private final List<Part> parts;
     private final Slot[] slots;

@@ -31,7 +31,8 @@ final class PartSwitch {
     }
 
     /**
-     * Appends the result after each wait up to the horizon, until the kept clocks have stopped, and returns their number.
+     * Appends the result after each wait up to the horizon, until the kept clocks have stopped, and returns their
+     * number.
      *
      * @param moment room for one state
      */

@@ -17,8 +17,8 @@ import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
 
 /**
- * Knows the steps that some spontaneous transitions start in a situation, as the table of each part to apply. It asks the
- * general stepper about a situation that it has not met, or has forgotten. One thread uses it at a time.
+ * Knows the steps that some spontaneous transitions start in a situation, as the table of each part to apply. It asks
+ * the general stepper about a situation that it has not met, or has forgotten. One thread uses it at a time.
  */
 final class StepMemory {
     private static final int MAX_REMEMBERED = 1 << 14;

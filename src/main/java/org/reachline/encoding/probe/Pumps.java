@@ -18,10 +18,10 @@ import org.reachline.model.Transition;
 /**
  * Recognises paths that can be repeated for ever, each time with more tokens. Immutable.
  *
- * <p>Each place has a threshold from which on more tokens change nothing: it covers all that the transitions can take at
- * once, every test, and every guard of a switch, and it keeps the place marked, so that its clock runs. If a path ends in
- * its first state plus a surplus, and the places that carry the surplus stay at or above their thresholds all along, then
- * the same edges leave the last state, with the same waits, and add the surplus again.
+ * <p>Each place has a threshold from which on more tokens change nothing: it covers all that the transitions can take
+ * at once, every test, and every guard of a switch, and it keeps the place marked, so that its clock runs. If a path
+ * ends in its first state plus a surplus, and the places that carry the surplus stay at or above their thresholds all
+ * along, then the same edges leave the last state, with the same waits, and add the surplus again.
  */
 final class Pumps {
     private static final long NEVER = Long.MAX_VALUE;

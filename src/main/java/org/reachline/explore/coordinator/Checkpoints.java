@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves and finds a run's checkpoints. A manifest is written once all its segments are durable, and committed once it is
- * durable itself. Used by the coordinator's thread.
+ * Saves and finds a run's checkpoints. A manifest is written once all its segments are durable, and committed once it
+ * is durable itself. Used by the coordinator's thread.
  */
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Leads one attempt. Every decision that needs a true global count is made at a consistent cut: all workers hold, and
- * have received all that they sent. There the attempt ends if the frontier is empty, and otherwise may take a checkpoint
- * or a new layout. Between cuts the workers explore with no barrier.
+ * have received all that they sent. There the attempt ends if the frontier is empty, and otherwise may take a
+ * checkpoint or a new layout. Between cuts the workers explore with no barrier.
  */
 public final class Coordinator extends Actor {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);

@@ -55,7 +55,10 @@ record Manifest(
                 handedOver);
     }
 
-    /** Gives each segment to a worker: on the first member that holds it if there is one, and else the least loaded of all. */
+    /**
+     * Gives each segment to a worker: on the first member that holds it if there is one, and else the least loaded of
+     * all.
+     */
     List<Order.Adoption> adoptions(Group group) {
         Map<Long, Integer> expanded =
                 unexpanded.stream().collect(Collectors.toMap(Note.Unexpanded::segment, Note.Unexpanded::from));

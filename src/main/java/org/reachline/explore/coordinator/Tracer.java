@@ -18,7 +18,10 @@ import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
-/** Rebuilds a path to each found state, by asking the keepers of its ancestors in turn. Used by the coordinator's thread. */
+/**
+ * Rebuilds a path to each found state, by asking the keepers of its ancestors in turn. Used by the coordinator's
+ * thread.
+ */
 final class Tracer {
     private final Ledger ledger;
     private final int epoch;

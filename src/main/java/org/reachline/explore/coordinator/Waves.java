@@ -14,8 +14,8 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Plan;
 
 /**
- * Sends one wave at a time, and notices when a group of several nodes stops answering or stops making progress. A single
- * node loses no message, so it is waited for however long it takes. Used by the coordinator's thread.
+ * Sends one wave at a time, and notices when a group of several nodes stops answering or stops making progress. A
+ * single node loses no message, so it is waited for however long it takes. Used by the coordinator's thread.
  */
 final class Waves {
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(30);

@@ -6,7 +6,9 @@ import org.reachline.graph.TaskSource;
 import org.reachline.task.MemoryPool;
 import org.reachline.transport.Peer;
 
-/** All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it. */
+/**
+ * All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it.
+ */
 public interface Environment {
     Peer self();
 

@@ -6,7 +6,10 @@ import java.util.stream.IntStream;
 import org.reachline.explore.message.Layout;
 import org.reachline.explore.table.Shape;
 
-/** Finds a state's owner: a hash of its lowest bits picks one of many partitions, and a table gives its owner. Immutable. */
+/**
+ * Finds a state's owner: a hash of its lowest bits picks one of many partitions, and a table gives its owner.
+ * Immutable.
+ */
 public final class Ownership {
     private static final int PARTITIONS_PER_OWNER = 64;
 

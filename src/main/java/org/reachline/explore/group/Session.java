@@ -11,7 +11,9 @@ import org.reachline.graph.StateGraphs;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
 
-/** What the actors of one attempt on one node share: the group, the task's graph and the way to each other. Thread-safe. */
+/**
+ * What the actors of one attempt on one node share: the group, the task's graph and the way to each other. Thread-safe.
+ */
 public final class Session {
     private final Environment environment;
     private final String run;

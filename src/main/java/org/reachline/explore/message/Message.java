@@ -44,8 +44,8 @@ public sealed interface Message {
     record Bundle(int epoch, List<Batch> batches) implements Message {}
 
     /**
-     * Asks the keeper of a segment to walk back from the state in {@code from} that has {@code successor} as a successor,
-     * or from the first state there if that is empty.
+     * Asks the keeper of a segment to walk back from the state in {@code from} that has {@code successor} as a
+     * successor, or from the first state there if that is empty.
      */
     record Walk(int epoch, int keeper, Goal goal, Slice from, long[] successor) implements Message {}
 

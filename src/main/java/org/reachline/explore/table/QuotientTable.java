@@ -9,8 +9,8 @@ import org.reachline.task.MemoryPool;
  * An exact set of well-mixed keys that stores only the bits that a key's slot does not imply. Used by one thread.
  *
  * <p>A key times the number of slots splits into a home slot and a remainder. A slot holds the distance from home plus
- * one, above the inverted remainder, and then the key's tail: the words of a state after its first. Slots stay sorted by
- * key, so a search stops at the first smaller value (an empty slot is 0), and doubling is one sequential pass.
+ * one, above the inverted remainder, and then the key's tail: the words of a state after its first. Slots stay sorted
+ * by key, so a search stops at the first smaller value (an empty slot is 0), and doubling is one sequential pass.
  */
 final class QuotientTable implements AutoCloseable {
     // At a load of 0.8, a distance of 127 has a probability below 2^-80.

@@ -19,8 +19,8 @@ import org.reachline.explore.message.Slice;
 import org.reachline.explore.table.Shape;
 
 /**
- * One worker's batches under one layout: flow control, relaying and the counts that show when none is in flight. Used by
- * that worker's thread.
+ * One worker's batches under one layout: flow control, relaying and the counts that show when none is in flight. Used
+ * by that worker's thread.
  *
  * <p>A worker may have a window of states in flight to each owner. Credit comes back in the owner's own batches, or in
  * an empty one once half a window is owed.

@@ -15,8 +15,8 @@ import org.reachline.explore.table.VisitedSet;
 import org.reachline.graph.StateBuffer;
 
 /**
- * One worker's part of the states under one layout, and the path of each state through it: expanded from the log, sorted
- * by owner, sent, looked up in its owner's visited set and, if new, logged. Used by that worker's thread.
+ * One worker's part of the states under one layout, and the path of each state through it: expanded from the log,
+ * sorted by owner, sent, looked up in its owner's visited set and, if new, logged. Used by that worker's thread.
  */
 final class Owner implements AutoCloseable {
     private static final int CHUNK_STATES = 512;

@@ -14,7 +14,9 @@ import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
 
-/** What one worker has found under one encoding, whoever owns it: its log and its counts. Used by that worker's thread. */
+/**
+ * What one worker has found under one encoding, whoever owns it: its log and its counts. Used by that worker's thread.
+ */
 final class Search {
     private final StateGraph graph;
     private final Shape shape;

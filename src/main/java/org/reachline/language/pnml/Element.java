@@ -21,7 +21,9 @@ record Element(String name, Map<String, String> attributes, String text, List<El
         return value;
     }
 
-    /** Returns the value of a label, which editors write as an attribute or as a child. A blank one counts as absent. */
+    /**
+     * Returns the value of a label, which editors write as an attribute or as a child. A blank one counts as absent.
+     */
     Optional<String> label(String label) {
         List<String> values = Stream.concat(
                         Stream.ofNullable(attributes.get(label)),

@@ -17,7 +17,9 @@ import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.model.Location;
 
-/** Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe. */
+/**
+ * Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe.
+ */
 final class XmlCursor {
     private static final int MOST_CHARACTERS_IN_A_TEXT = 1 << 20;
     private static final XMLInputFactory FACTORY = factory();

@@ -22,7 +22,9 @@ import org.reachline.language.syntax.Reference;
 final class Inheritance {
     private Inheritance() {}
 
-    /** Returns a block for each configuration, in the order declared. Each is also passed to {@code check}, bases first. */
+    /**
+     * Returns a block for each configuration, in the order declared. Each is also passed to {@code check}, bases first.
+     */
     static Namespace<Block> resolve(Namespace<Declaration.Configuration> declared, Consumer<Block> check) {
         Set<Integer> basesFirst = DependencyOrder.of(
                 IntStream.range(0, declared.size()).boxed().toList(),

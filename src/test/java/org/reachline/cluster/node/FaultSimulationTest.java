@@ -13,7 +13,10 @@ import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.task.CheckOptions;
 
-/** Random jobs under random faults. {@code -Dreachline.seeds=N} runs more seeds, and {@code -Dreachline.seed=S} starts at S. */
+/**
+ * Random jobs under random faults. {@code -Dreachline.seeds=N} runs more seeds, and {@code -Dreachline.seed=S} starts
+ * at S.
+ */
 class FaultSimulationTest {
     private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 200);

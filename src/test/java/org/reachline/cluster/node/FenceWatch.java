@@ -81,7 +81,9 @@ final class FenceWatch {
         });
     }
 
-    /** Gives each report the number of its run's latest attempt, which is what a leader with no fence would take it for. */
+    /**
+     * Gives each report the number of its run's latest attempt, which is what a leader with no fence would take it for.
+     */
     Packet disguise(Packet packet) {
         if (!(packet instanceof Packet.Reports(Frame<Report> frame, Vitals vitals))) {
             return packet;

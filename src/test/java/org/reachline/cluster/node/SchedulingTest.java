@@ -13,7 +13,9 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.task.CheckOptions;
 
-/** What the scheduler does in particular situations. All times are simulated: a core counts a million states a second. */
+/**
+ * What the scheduler does in particular situations. All times are simulated: a core counts a million states a second.
+ */
 class SchedulingTest {
     private static final long HOUR_MILLIS = 3_600_000;
     private static final CheckOptions NO_REUSE = spread(0);

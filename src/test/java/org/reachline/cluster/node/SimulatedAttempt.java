@@ -12,7 +12,10 @@ import org.reachline.store.Cbor;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 
-/** An exploration that counts up at the pace of its busiest member, takes checkpoints, and suffers what happens to its members. */
+/**
+ * An exploration that counts up at the pace of its busiest member, takes checkpoints, and suffers what happens to its
+ * members.
+ */
 final class SimulatedAttempt implements Engine.Coordinator {
     static final long STATES_PER_CORE_MILLI = 1_000;
     private static final long BYTES_PER_STATE = 12;

@@ -15,7 +15,10 @@ import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 import org.reachline.transport.Peer;
 
-/** A whole cluster's scheduling, on one thread and from one seed. Only the engines, the catalog and the network are fakes. */
+/**
+ * A whole cluster's scheduling, on one thread and from one seed. Only the engines, the catalog and the network are
+ * fakes.
+ */
 final class Simulation {
     private static final long ELECTION_MILLIS = 2_000;
     private static final long LATENCY_MILLIS = 2;

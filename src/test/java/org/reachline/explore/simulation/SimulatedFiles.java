@@ -8,7 +8,9 @@ import java.util.function.Supplier;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.transport.Peer;
 
-/** A node's view of the simulated disks. Each operation takes effect after a delay, unless the node has crashed by then. */
+/**
+ * A node's view of the simulated disks. Each operation takes effect after a delay, unless the node has crashed by then.
+ */
 final class SimulatedFiles implements RunFiles {
     private static final int DISK_MILLIS = 30;
 

@@ -15,7 +15,9 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.transport.Peer;
 
-/** One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time. */
+/**
+ * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.
+ */
 final class SimulatedNode implements Environment, TaskSource {
     private static final int STEP_MILLIS = 8;
     private static final int NETWORK_MILLIS = 40;

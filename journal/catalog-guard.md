@@ -46,6 +46,11 @@ entry passes. A member loads 1,136 classes of Ratis, and any other node none.
 written. After a full disk all three members found empty term files, and all three set their copies aside. Now only a
 failed checksum or a hole in the log does that. Any other failure is retried.
 
+**The only member.** It has nobody to ask, so a flipped byte in its log looked like a torn end, and the writes after it
+were dropped with a warning. It now notes how far it has acknowledged, in the name of an empty file. That costs a rename
+a batch and no sync. A log that ends below the mark stalls the catalog until the operator recovers it. Judging by the
+bytes after the damage was not built: it cannot see a file that was cut short.
+
 ## Measured
 
 | What | Result |

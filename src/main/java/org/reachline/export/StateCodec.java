@@ -72,14 +72,21 @@ final class StateCodec {
 
     private void write(long value) {
         int length = Long.SIZE - Long.numberOfLeadingZeros(value);
-        writeBits(lowBits(length), length + 1);
-        writeBits(value - Long.highestOneBit(value), Math.max(0, length - 1));
+        long rest = value - Long.highestOneBit(value);
+        if (length == 0) {
+            position++;
+        } else if (length <= Integer.SIZE) {
+            writeBits(lowBits(length) | rest << (length + 1), 2 * length);
+        } else {
+            writeBits(lowBits(length), length + 1);
+            writeBits(rest, length - 1);
+        }
     }
 
     private long read() {
         int length = Long.numberOfTrailingZeros(~peek());
         position += length + 1;
-        return (1L << length >>> 1) | readBits(Math.max(0, length - 1));
+        return length <= 1 ? length : 1L << (length - 1) | readBits(length - 1);
     }
 
     private void writeBits(long bits, int count) {

@@ -1,5 +1,6 @@
 package org.reachline.check.local;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.reachline.task.Progress;
  * volatile.
  */
 final class LocalRun implements TaskRun {
+    /** A failure for want of memory may take this long to arrive, and its cause may have ended meanwhile. */
+    private static final Duration FAILURE_DELAY = Duration.ofSeconds(5);
+
     final byte[] task;
     final CheckOptions options;
 
@@ -35,6 +39,7 @@ final class LocalRun implements TaskRun {
 
     private final LocalRunner runner;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private final Stopwatch sinceNeighbour = Stopwatch.createUnstarted();
 
     LocalRun(LocalRunner runner, byte[] task, CheckOptions options) {
         this.runner = runner;
@@ -51,6 +56,14 @@ final class LocalRun implements TaskRun {
     Duration exploredFor() {
         ElasticExploration started = exploration;
         return started == null || started.outcome().isDone() ? Duration.ZERO : started.settledFor();
+    }
+
+    void neighbourEnded() {
+        sinceNeighbour.reset().start();
+    }
+
+    boolean hadNeighbourJustNow() {
+        return sinceNeighbour.isRunning() && sinceNeighbour.elapsed().compareTo(FAILURE_DELAY) < 0;
     }
 
     void stopAttempt() {

@@ -39,6 +39,10 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     private static final Duration MAX_SPECULATION = Duration.ofSeconds(1);
     private static final Duration FIRST_TURN = Duration.ofSeconds(5);
     private static final int TURN_GROWTH = 4;
+
+    /** A job asks for its next task within this time, and that task is to find the thread still free. */
+    private static final Duration RESUME_AFTER = Duration.ofMillis(200);
+
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Planner planner;
@@ -51,6 +55,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     private final SequencedSet<LocalRun> needed = new LinkedHashSet<>();
     private final SequencedSet<LocalRun> speculative = new LinkedHashSet<>();
     private final SequencedSet<LocalRun> solitary = new LinkedHashSet<>();
+    private final SequencedSet<LocalRun> suspended = new LinkedHashSet<>();
     private final SequencedSet<LocalRun> running = new LinkedHashSet<>();
 
     /** The runs that were under way when another ran out of memory, and so may have been its victims too. */
@@ -89,7 +94,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     void cancel(LocalRun run) {
         run.answer().completeExceptionally(Failures.cancelled());
         decide(() -> {
-            List.of(needed, speculative, solitary).forEach(queue -> queue.remove(run));
+            List.of(needed, speculative, solitary, suspended).forEach(queue -> queue.remove(run));
             run.stopAttempt();
         });
     }
@@ -124,7 +129,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
 
     private void admit() {
         boolean reserved = running.stream().anyMatch(run -> run.solitary);
-        oneTaskLeft = running.size() + needed.size() + speculative.size() + solitary.size() == 1;
+        oneTaskLeft = running.size() + needed.size() + speculative.size() + solitary.size() + suspended.size() == 1;
         while (!reserved && running.size() < threads && !needed.isEmpty()) {
             launch(needed.removeFirst());
         }
@@ -165,13 +170,17 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
 
     private void ended(LocalRun run, Answer answer, @Nullable Throwable failure) {
         running.remove(run);
-        boolean hadNeighbours = crowded.remove(run) || !running.isEmpty();
+        lastTurnoverNanos = System.nanoTime();
+        running.forEach(LocalRun::neighbourEnded);
+        boolean hadNeighbours = crowded.remove(run) || !running.isEmpty() || run.hadNeighbourJustNow();
         boolean yielded = run.yielding;
         run.yielding = false;
         run.attempt = null;
         run.exploration = null;
         if (failure == null) {
             run.answer().complete(answer);
+        } else if (yielded && run.turnsUsed > 0 && !run.answer().isDone()) {
+            suspended.add(run);
         } else if (yielded) {
             enqueue(run);
         } else if (Failures.isOutOfMemory(failure) && hadNeighbours && !run.solitary) {
@@ -199,13 +208,13 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
                 preempt(run);
             }
         }
-        endLongTurn(exploring);
+        takeTurns(exploring);
         int idle = threads - threadsInUse();
         lastWithinLimitNanos = idle >= 0 ? System.nanoTime() : lastWithinLimitNanos;
         boolean overbooked = System.nanoTime() - lastWithinLimitNanos > SHRINK_AFTER.toNanos();
         int share = (threads - running.size() + exploring.size()) / Math.max(1, exploring.size());
         for (LocalRun run : exploring) {
-            boolean grow = share >= 2 * run.threads() && share - run.threads() <= idle && needed.isEmpty();
+            boolean grow = share >= 2 * run.threads() && share - run.threads() <= idle && !hasWaiting();
             boolean shrink = overbooked && share < run.threads();
             if ((grow || shrink) && !run.yielding && run.exploredFor().compareTo(GROW_AFTER) > 0) {
                 idle -= share - run.threads();
@@ -214,12 +223,24 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
         }
     }
 
-    /** The last to start gives way, since it has the least to save. */
-    private void endLongTurn(List<LocalRun> exploring) {
-        if (needed.isEmpty() || running.stream().anyMatch(run -> run.yielding || run.solitary)) {
-            return;
-        }
+    private void takeTurns(List<LocalRun> exploring) {
         Duration stalled = Duration.ofNanos(System.nanoTime() - lastTurnoverNanos);
+        if (running.size() < threads && !suspended.isEmpty()) {
+            if (stalled.compareTo(RESUME_AFTER) > 0) {
+                enqueue(suspended.removeFirst());
+                admit();
+            }
+        } else if (hasWaiting() && running.stream().noneMatch(run -> run.yielding || run.solitary)) {
+            endLongTurn(exploring, stalled);
+        }
+    }
+
+    private boolean hasWaiting() {
+        return !needed.isEmpty() || !suspended.isEmpty();
+    }
+
+    /** The last to start gives way, since it has the least to save. */
+    private void endLongTurn(List<LocalRun> exploring, Duration stalled) {
         for (LocalRun run : exploring.reversed()) {
             Duration turn = FIRST_TURN.multipliedBy(LongMath.pow(TURN_GROWTH, run.turnsUsed));
             if (stalled.compareTo(turn) > 0 && run.exploredFor().compareTo(turn) > 0) {

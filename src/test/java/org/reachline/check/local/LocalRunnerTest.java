@@ -48,6 +48,22 @@ final class LocalRunnerTest {
     }
 
     @Test
+    void aTaskRunsAgainIfItsLackOfMemoryArrivesJustAfterItsNeighbourEnded() throws InterruptedException {
+        try (LocalRunner runner = runner(2)) {
+            TaskRun victim = startNeeded(runner, 0);
+            TaskRun glutton = startNeeded(runner, 1);
+            FakeExploration first = attempts.get(0).take();
+            attempts.get(1).take().outcome().complete(OUTCOME);
+            glutton.answer().join();
+
+            first.outcome().completeExceptionally(full);
+            attempts.get(0).take().outcome().complete(OUTCOME);
+
+            assertThat(victim.answer().join().outcome()).isEqualTo(OUTCOME);
+        }
+    }
+
+    @Test
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
         try (LocalRunner runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);

@@ -102,19 +102,20 @@ public final class Coordinator extends Actor {
                 () -> waves.send(new Order.Reset(manifest.encoding(), adoptions, manifest.peers(), false), report -> {
                     ledger = new Ledger(manifest, adoptions);
                     if (absorb(report)) {
-                        arrange();
+                        arrange(manifest.states());
                     }
                 }));
     }
 
     /** Takes on the balancer's layout. No batch is in flight, or all in flight are abandoned. */
-    private void arrange() {
+    private void arrange(long states) {
         Layout layout = balancer().layout();
         if (layout.owners() > waves.span()) {
             waves.enlist(
                     layout.owners(),
                     plan,
-                    () -> waves.send(new Order.Reset(ledger().encoding(), List.of(), List.of(), true), _ -> arrange()));
+                    () -> waves.send(
+                            new Order.Reset(ledger().encoding(), List.of(), List.of(), true), _ -> arrange(states)));
             return;
         }
         LOG.debug(
@@ -124,7 +125,7 @@ public final class Coordinator extends Actor {
                 layout.ownerBits(),
                 handle.progress());
         epoch = layout.epoch();
-        waves.send(new Order.Arrange(layout), _ -> restore());
+        waves.send(new Order.Arrange(layout, states), _ -> restore());
     }
 
     private void restore() {
@@ -156,7 +157,7 @@ public final class Coordinator extends Actor {
     private void survey() {
         waves.send(new Order.Survey(balancer().sampleStates(waves.span())), report -> {
             if (balancer().reconsider(report.counts(), report.notesOf(Note.Load.class), now())) {
-                cut(this::arrange);
+                cut(() -> arrange(ledger().counts().visited()));
             } else {
                 explore();
             }

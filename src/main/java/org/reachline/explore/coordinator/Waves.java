@@ -47,9 +47,16 @@ final class Waves {
         return span;
     }
 
-    /** Makes at least this many workers join. */
+    /**
+     * Makes at least this many workers join. None is asked twice: on a node that has restarted meanwhile, that would make
+     * a second worker of the same number, whose segments would take the names of the first one's.
+     */
     void enlist(int workers, Plan plan, Runnable then) {
-        span = Math.max(span, workers);
+        if (workers <= span) {
+            then.run();
+            return;
+        }
+        span = workers;
         send(new Order.Join(plan), _ -> then.run());
     }
 

@@ -9,6 +9,9 @@ final class KeptSegment {
     final long attempt;
     int count;
 
+    /** Ties a file to the content that was logged, whatever its name. */
+    int checksum;
+
     /** Null while the states are only in files. */
     @Nullable
     Segment content;

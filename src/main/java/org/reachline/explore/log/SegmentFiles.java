@@ -1,5 +1,6 @@
 package org.reachline.explore.log;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
@@ -75,11 +77,10 @@ final class SegmentFiles {
 
     void write(KeptSegment segment) {
         writes++;
+        byte[] bytes = requireNonNull(segment.content).toBytes();
+        segment.checksum = checksumOf(bytes);
         worker.await(
-                session.files()
-                        .write(
-                                segment.fileName(),
-                                requireNonNull(segment.content).toBytes()),
+                session.files().write(segment.fileName(), bytes),
                 _ -> {
                     writes--;
                     segment.written = true;
@@ -104,7 +105,18 @@ final class SegmentFiles {
     }
 
     private CompletableFuture<byte[]> read(KeptSegment segment) {
-        return session.files().read(segment.fileName(), session.group().peers(segment.holders));
+        return session.files()
+                .read(segment.fileName(), session.group().peers(segment.holders))
+                .thenApply(bytes -> {
+                    checkState(checksumOf(bytes) == segment.checksum, "%s holds other states", segment.fileName());
+                    return bytes;
+                });
+    }
+
+    private static int checksumOf(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 
     /** Queues a sealed segment to be made durable. */
@@ -149,8 +161,8 @@ final class SegmentFiles {
                 holders -> {
                     securing--;
                     segment.holders = holders.stream().map(Peer::name).toList();
-                    notes.accept(new Note.Secured(
-                            new StoredSegment(segment.number, segment.attempt, segment.count, segment.holders)));
+                    notes.accept(new Note.Secured(new StoredSegment(
+                            segment.number, segment.attempt, segment.count, segment.checksum, segment.holders)));
                 },
                 error -> {
                     if (error instanceof NoVerdictException) {

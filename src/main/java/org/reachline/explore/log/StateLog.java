@@ -87,6 +87,7 @@ public final class StateLog {
     public void adopt(StoredSegment stored, int expanded) {
         KeptSegment segment = new KeptSegment(stored.number(), stored.attempt());
         segment.count = stored.count();
+        segment.checksum = stored.checksum();
         segment.holders = stored.holders();
         segments.put(segment.number, segment);
         frontier.add(segment, expanded, segment.count);

@@ -1,5 +1,7 @@
 package org.reachline.explore.message;
 
+import java.util.stream.IntStream;
+
 /**
  * Who owns which states during one epoch of an attempt.
  *
@@ -9,5 +11,12 @@ package org.reachline.explore.message;
 public record Layout(int epoch, int ownerBits, int[] weights) {
     public int owners() {
         return weights.length;
+    }
+
+    /** Returns the part of the partitions that a worker owns. */
+    public double shareOf(int worker) {
+        return worker < weights.length
+                ? (double) weights[worker] / IntStream.of(weights).sum()
+                : 0;
     }
 }

@@ -7,7 +7,7 @@ import org.reachline.transport.Peer;
 /** What a wave tells each worker to do before it reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Order {
-    /** Creates the workers that do not exist yet. */
+    /** Creates the workers that have not been asked to join before. */
     record Join(Plan plan) implements Order {}
 
     /**
@@ -19,8 +19,8 @@ public sealed interface Order {
     record Reset(byte[] encoding, List<Adoption> adoptions, List<Peer> holders, boolean newcomersOnly)
             implements Order {}
 
-    /** Empties the visited sets and takes on new owners. Restoring follows. */
-    record Arrange(Layout layout) implements Order {}
+    /** Empties the visited sets and takes on new owners. Restoring this many states follows. */
+    record Arrange(Layout layout, long states) implements Order {}
 
     /** Enters a phase, or stays in it. */
     record Poll(Phase phase) implements Order {}

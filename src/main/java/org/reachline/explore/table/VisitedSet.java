@@ -27,15 +27,20 @@ public final class VisitedSet implements AutoCloseable {
     private final int keyBits;
     private long size;
 
-    public VisitedSet(Shape shape, MemoryPool memory) {
+    /** Makes a set with room for about this many states. It grows as needed. */
+    public VisitedSet(Shape shape, MemoryPool memory, long expectedStates) {
         words = shape.words();
         hintBits = shape.hintBits();
         keyBits = Math.clamp(shape.stateBits(), MIN_KEY_BITS, Long.SIZE - hintBits);
         int tailBytes = Math.max(0, shape.bytes() - Long.BYTES);
+        int slotBits = Math.clamp(
+                Long.SIZE - 1 - Long.numberOfLeadingZeros(expectedStates / TABLES),
+                FIRST_SLOT_BITS,
+                keyBits - TABLE_BITS);
         try {
             for (int table = 0; table < TABLES; table++) {
-                long slots = (long) (TABLES + table) << (FIRST_SLOT_BITS - TABLE_BITS);
-                tables[table] = new QuotientTable(memory, slots, keyBits - TABLE_BITS - FIRST_SLOT_BITS, tailBytes);
+                long slots = (long) (TABLES + table) << (slotBits - TABLE_BITS);
+                tables[table] = new QuotientTable(memory, slots, keyBits - TABLE_BITS - slotBits, tailBytes);
             }
         } catch (RuntimeException e) {
             close();

@@ -34,16 +34,17 @@ final class Owner implements AutoCloseable {
     private final StateBuffer buffer = new StateBuffer();
     private long busyNanos;
 
-    Owner(Session session, int self, Search search, Layout layout, BiConsumer<Integer, Message> network) {
+    Owner(Session session, int self, Search search, Order.Arrange order, BiConsumer<Integer, Message> network) {
         this.session = session;
         this.self = self;
         this.search = search;
-        this.layout = layout;
+        layout = order.layout();
         words = search.shape().words();
         batchWords = session.environment().limits().batchWords();
         sorter = new Sorter(search.shape(), layout);
         exchange = new Exchange(session, self, search.shape(), layout, network);
-        visited = new VisitedSet(search.shape(), session.environment().memory());
+        visited = new VisitedSet(
+                search.shape(), session.environment().memory(), (long) (order.states() * layout.shareOf(self)));
         search.log().rewind();
     }
 

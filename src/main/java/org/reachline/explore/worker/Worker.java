@@ -11,7 +11,6 @@ import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Group;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Counts;
-import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
@@ -73,7 +72,7 @@ public final class Worker extends Actor {
         switch (wave.order()) {
             case Order.Join _ -> {}
             case Order.Reset reset -> reset(reset);
-            case Order.Arrange(Layout layout) -> arrange(layout);
+            case Order.Arrange order -> arrange(order);
             case Order.Poll(Order.Phase next) -> phase = next;
             case Order.Cut _ -> requireNonNull(search).log().cut();
             case Order.Survey(int sampleStates) ->
@@ -120,9 +119,9 @@ public final class Worker extends Actor {
         }
     }
 
-    private void arrange(Layout layout) {
+    private void arrange(Order.Arrange order) {
         dropOwner();
-        owner = new Owner(session, self, requireNonNull(search), layout, this::send);
+        owner = new Owner(session, self, requireNonNull(search), order, this::send);
     }
 
     private void dropOwner() {

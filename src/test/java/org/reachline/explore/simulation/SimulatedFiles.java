@@ -2,6 +2,7 @@ package org.reachline.explore.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,7 +35,10 @@ final class SimulatedFiles implements RunFiles {
 
     @Override
     public CompletableFuture<Void> write(String name, byte[] bytes) {
-        world.everWritten.put(name, bytes);
+        byte[] earlier = world.everWritten.put(name, bytes);
+        if (earlier != null && !Arrays.equals(earlier, bytes)) {
+            world.breaches.add(name + " was written with two contents");
+        }
         return delayed(() -> {
             node.disk.write(name, bytes);
             return null;

@@ -26,7 +26,7 @@ class VisitedSetTest {
         SplittableRandom random = new SplittableRandom(stateBits);
         Set<BitSet> seen = new HashSet<>();
         List<BitSet> states = new ArrayList<>(List.of(new BitSet()));
-        try (VisitedSet visited = new VisitedSet(shape, memory)) {
+        try (VisitedSet visited = new VisitedSet(shape, memory, 1000L * hintBits)) {
             for (int round = 0; round < 150; round++) {
                 int count = random.nextInt(1000);
                 long[] batch = new long[count * shape.words()];
@@ -55,7 +55,7 @@ class VisitedSetTest {
 
     @Test
     void holdsEveryStateOfADenseEncoding() {
-        try (VisitedSet visited = new VisitedSet(new Shape(24, 0), new MemoryPool(1 << 28))) {
+        try (VisitedSet visited = new VisitedSet(new Shape(24, 0), new MemoryPool(1 << 28), 0)) {
             for (int pass = 0; pass < 2; pass++) {
                 for (long first = 0; first < 1 << 24; first += 1 << 16) {
                     assertThat(visited.keepNew(
@@ -69,7 +69,7 @@ class VisitedSetTest {
     @Test
     void givesUpWhenThePoolIsEmptyAndReturnsItsMemory() {
         MemoryPool memory = new MemoryPool(1 << 18);
-        try (VisitedSet visited = new VisitedSet(new Shape(60, 0), memory)) {
+        try (VisitedSet visited = new VisitedSet(new Shape(60, 0), memory, 0)) {
             assertThatThrownBy(
                             () -> visited.keepNew(LongStream.range(0, 100_000).toArray(), 100_000))
                     .isInstanceOf(NoVerdictException.class)

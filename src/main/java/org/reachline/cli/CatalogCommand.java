@@ -76,7 +76,7 @@ final class CatalogCommand {
         change(connection, admin -> {
             Recovery recovery = admin.recover(nodes, startEmpty);
             describe(recovery);
-            out().println("Each former member moves its old copy to DATA/catalog/set-aside.");
+            out().println("No copy is deleted: a member that gives one up moves it to DATA/catalog/set-aside.");
             return recovery.members();
         });
     }

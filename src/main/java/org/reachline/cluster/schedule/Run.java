@@ -49,7 +49,7 @@ final class Run {
         long frontier = 0;
         for (Run run : runs) {
             Progress progress = run.attempt == null ? Progress.NONE : run.attempt.progress;
-            states += Math.max(progress.states(), run.seenStates);
+            states += progress.states() > 0 ? progress.states() : run.seenStates;
             frontier += progress.frontier();
         }
         return new Progress(states, frontier);

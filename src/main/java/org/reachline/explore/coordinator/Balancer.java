@@ -22,13 +22,14 @@ final class Balancer {
     private static final int SAMPLE_STATES = 1 << 14;
     private static final int NETWORK_WIDTH_FACTOR = 8;
     private static final int CLASSES_PER_OWNER = 2000;
+    private static final int MAX_CLASSES = 150_000;
     private static final long RESTORE_NANOS_PER_STATE = 80;
     private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
     private static final int WORTHWHILE_BITS = 3;
     private static final double MAX_SKEW = 1.2;
     private static final double MAX_SLOWNESS = 1.7;
-    private static final long LEAST_TIMING_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LEAST_TIMING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Group group;
     private final Shape shape;
@@ -38,8 +39,7 @@ final class Balancer {
     private int leastOwnerBits = 1;
     private long narrowSinceNanos;
     private long surveyedStates;
-    private long widestFrontier;
-    private long timingNanos = LEAST_TIMING_NANOS;
+    private boolean relieved;
     private long patienceNanos = MIN_WASTE_NANOS;
 
     /** The first layout has this epoch, and uses every worker if {@code spread} is set or the checkpoint is large. */
@@ -93,7 +93,7 @@ final class Balancer {
     /** Takes on a better layout if a survey shows one, and returns whether it did. */
     boolean reconsider(Counts counts, List<Note.Load> loads, long nowNanos) {
         surveyedStates = counts.visited();
-        widestFrontier = Math.max(widestFrontier, counts.frontier());
+
         if (layout.owners() == 1) {
             return change(ownerBits(loads), equalWeights(group.workers()));
         }
@@ -115,9 +115,12 @@ final class Balancer {
         return change(ownerBits(loads), layout.weights());
     }
 
-    /** A new layout pays only if most of the work is still to come, which a growing frontier suggests. */
+    /** A new layout costs nearly as much as the work so far, so speeds are judged once, early. */
     private boolean relieveSlowOwners(Counts counts, List<Note.Load> loads) {
-        if (group.nodes() == 1 || counts.busiestNanos() < timingNanos || counts.frontier() < widestFrontier) {
+        if (group.nodes() == 1
+                || relieved
+                || counts.busiestNanos() < LEAST_TIMING_NANOS
+                || counts.busiestNanos() > 3 * LEAST_TIMING_NANOS) {
             return false;
         }
         Speeds speeds = new Speeds(loads, layout.owners());
@@ -125,7 +128,7 @@ final class Balancer {
         if (speeds.nanosPerState(layout.weights()) <= MAX_SLOWNESS * speeds.nanosPerState(weights)) {
             return false;
         }
-        timingNanos *= 4;
+        relieved = true;
         return change(layout.ownerBits(), weights);
     }
 
@@ -166,7 +169,7 @@ final class Balancer {
         int high = shape.stateBits();
         while (low < high) {
             int middle = (low + high) / 2;
-            if (agreement(sample, middle) * CLASSES_PER_OWNER * group.workers() <= 1) {
+            if (agreement(sample, middle) * Math.min(CLASSES_PER_OWNER * group.workers(), MAX_CLASSES) <= 1) {
                 high = middle;
             } else {
                 low = middle + 1;

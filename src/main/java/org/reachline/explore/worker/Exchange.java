@@ -27,7 +27,7 @@ import org.reachline.explore.table.Shape;
  */
 final class Exchange implements AutoCloseable {
     // A message costs far more than a state, so part-filled bundles wait this long for each node that they go to.
-    private static final long LINGER_NANOS_PER_LINK = 100_000;
+    private static final long LINGER_NANOS_PER_LINK = 200_000;
     private static final int MIN_WINDOW_BATCHES = 8;
 
     private final Session session;

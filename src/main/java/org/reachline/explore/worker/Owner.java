@@ -22,6 +22,10 @@ final class Owner implements AutoCloseable {
     private static final int CHUNK_STATES = 512;
     private static final int SLICE_CHUNKS = 64;
 
+    // A slice makes a batch for each owner, so a frontier that would make tiny ones is left to grow for a while.
+    private static final int WORTHWHILE_STATES_PER_OWNER = 128;
+    private static final long GROWING_NANOS_PER_OWNER = 80_000;
+
     private final Session session;
     private final int self;
     private final Search search;
@@ -32,6 +36,8 @@ final class Owner implements AutoCloseable {
     private final Exchange exchange;
     private final VisitedSet visited;
     private final StateBuffer buffer = new StateBuffer();
+    private final long growingNanos;
+    private long slicedNanos;
     private long busyNanos;
 
     Owner(Session session, int self, Search search, Order.Arrange order, BiConsumer<Integer, Message> network) {
@@ -45,6 +51,8 @@ final class Owner implements AutoCloseable {
         exchange = new Exchange(session, self, search.shape(), layout, network);
         visited = new VisitedSet(
                 search.shape(), session.environment().memory(), (long) (order.states() * layout.shareOf(self)));
+        growingNanos = session.group().nodes() == 1 ? 0 : GROWING_NANOS_PER_OWNER * (layout.owners() - 1);
+        slicedNanos = session.environment().nanoTime() - growingNanos;
         search.log().rewind();
     }
 
@@ -79,14 +87,18 @@ final class Owner implements AutoCloseable {
         long startNanos = session.environment().nanoTime();
         takeInBatches();
         long lingerNanos = exchange.lingerLeft(startNanos);
-        boolean sent = phase != Order.Phase.HOLD && sendSlice(phase, lingerNanos > 0);
+        long growNanos = slicedNanos + growingNanos - startNanos;
+        boolean sent = phase != Order.Phase.HOLD && sendSlice(phase, growNanos > 0);
+        slicedNanos = sent ? startNanos : slicedNanos;
         if (lingerNanos == 0) {
             exchange.flush(startNanos);
         }
         if (phase == Order.Phase.EXPLORE) {
             busyNanos += session.environment().nanoTime() - startNanos;
         }
-        return sent ? 0 : lingerNanos > 0 ? lingerNanos : Long.MAX_VALUE;
+        return sent
+                ? 0
+                : Math.min(lingerNanos > 0 ? lingerNanos : Long.MAX_VALUE, growNanos > 0 ? growNanos : Long.MAX_VALUE);
     }
 
     private void takeInBatches() {
@@ -105,15 +117,18 @@ final class Owner implements AutoCloseable {
         }
     }
 
-    /** Sends the next slice's states, or their successors. While bundles linger, a small frontier is left to grow. */
-    private boolean sendSlice(Order.Phase phase, boolean lingering) {
+    /** Sends the next slice's states, or their successors.  */
+    private boolean sendSlice(Order.Phase phase, boolean mayGrow) {
         boolean restoring = phase == Order.Phase.RESTORE;
         Cursor cursor = restoring ? search.log().unrestored() : search.log().frontier();
         Cursor.Loaded next = cursor.peek();
         if (next == null
                 || search.log().congested()
                 || !exchange.hasCredit()
-                || (lingering && cursor.remaining() < batchWords)) {
+                || (mayGrow
+                        && cursor.remaining()
+                                < Math.min(
+                                        SLICE_CHUNKS * CHUNK_STATES, WORTHWHILE_STATES_PER_OWNER * layout.owners()))) {
             return false;
         }
         Slice slice = next.slice();

@@ -82,6 +82,7 @@ final class SimulatedNode implements Environment, TaskSource {
         if (crashed) {
             return 0;
         }
+        world.sending(envelope);
         if (!world.dropsMessage()) {
             SimulatedNode receiver = world.node(to);
             int maxMillis = world.random.nextInt(ONE_STRAGGLER_IN) == 0 ? STRAGGLER_MILLIS : NETWORK_MILLIS;

@@ -9,7 +9,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.message.Message;
+import org.reachline.explore.message.Order;
+
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +50,7 @@ final class Simulation {
     final Map<String, byte[]> everWritten = new HashMap<>();
     final List<Outcome> answers = new ArrayList<>();
     final List<String> breaches = new ArrayList<>();
+    private final Set<Seat> called = new HashSet<>();
     private final List<Peer> peers;
     private final Map<Peer, SimulatedNode> nodes = new HashMap<>();
     private final List<SimulatedNode> lives = new ArrayList<>();
@@ -85,6 +92,14 @@ final class Simulation {
 
     SimulatedNode node(Peer peer) {
         return nodes.get(peer);
+    }
+
+    /** Requires that no worker on another node is asked to join twice, since its node may restart in between. */
+    void sending(Envelope envelope) {
+        if (envelope.message() instanceof Message.Wave(int _, Order.Join _)
+                && !called.add(new Seat(envelope.attempt(), envelope.to()))) {
+            breaches.add("worker " + envelope.to() + " was asked to join twice");
+        }
     }
 
     boolean dropsMessage() {
@@ -175,6 +190,8 @@ final class Simulation {
     private static long machinesOf(List<Peer> some) {
         return some.stream().map(Peer::machine).distinct().count();
     }
+
+    private record Seat(long attempt, int worker) {}
 
     private final class Log implements CheckpointLog {
         private final long number;

@@ -26,11 +26,6 @@ class SimulationTest {
     }
 
     @Test
-    void aNodeThatRestartsWithinAnAttemptDoesNotJoinItAgain() {
-        assertThat(failureOf(82965)).isEmpty();
-    }
-
-    @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             Simulation first = simulate(seed);

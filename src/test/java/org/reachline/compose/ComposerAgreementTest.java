@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.compose.layout.Grain;
+import org.reachline.model.Rules;
 import org.reachline.space.Spaces;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
@@ -52,17 +53,18 @@ class ComposerAgreementTest {
 
     @Test
     void answersTasksWhoseTimersShareAFactor() {
-        long scaled = LongStream.range(0, SEEDS)
+        List<Rules.Timing> scaled = LongStream.range(0, SEEDS)
                 .parallel()
-                .map(seed -> {
+                .boxed()
+                .flatMap(seed -> {
                     List<Task> tasks = ScaledModels.tasks(seed);
                     tasks.forEach(task -> assertAgrees(task, "seed " + seed));
                     return tasks.stream()
-                            .filter(task -> TimeScale.of(task.model()).unit() > 1)
-                            .count();
+                            .filter(task -> TimeScale.of(task.model()).unit() > 1);
                 })
-                .sum();
-        assertThat(scaled).isGreaterThan(SEEDS / 25);
+                .map(task -> task.model().rules().timing())
+                .toList();
+        assertThat(scaled).hasSizeGreaterThan(SEEDS / 25).contains(Rules.Timing.values());
     }
 
     @Test

@@ -56,6 +56,7 @@ final class Waves {
             then.run();
             return;
         }
+        checkState(span <= 1, "the wave would reach workers of other nodes again");
         span = workers;
         send(new Order.Join(plan), _ -> then.run());
     }

@@ -33,6 +33,7 @@ final class FenceWatch {
     private final SimulatedTime time;
     private final Map<RunInTerm, Started> latest = new HashMap<>();
     private final Map<AnswerInTerm, Boolean> arrivedInTime = new HashMap<>();
+    private final Map<Long, Long> reportsInOrder = new HashMap<>();
 
     FenceWatch(SimulatedTime time) {
         this.time = time;
@@ -59,6 +60,11 @@ final class FenceWatch {
 
     /** Notes which answers reach a leader before it replaces their attempt. It may pass those on at any later time. */
     void arriving(Frame<Report> frame) {
+        if (frame.first() > reportsInOrder.getOrDefault(frame.session(), 0L)) {
+            // A leader drops what follows a gap, so only a later copy counts.
+            return;
+        }
+        reportsInOrder.merge(frame.session(), frame.first() + frame.messages().size(), Math::max);
         for (Report report : frame.messages()) {
             if (report instanceof Report.AttemptEnded ended) {
                 boolean inTime = !replaced(new RunInTerm(ended.run(), termOf(frame)), ended.attempt());

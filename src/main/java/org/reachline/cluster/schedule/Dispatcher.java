@@ -93,7 +93,10 @@ final class Dispatcher {
             int nodes = Math.min(
                     run.spread(),
                     run.setbacks.any() ? fleet.withDisk().size() : fleet.all().size());
-            return Placement.onExactly(Placement.preferredBy(run, fleet.responsive(nowMillis)), nodes, wholeNodes > 0);
+            // A large group saturates a small node, which would cost a catalog member its heartbeats.
+            List<Host> plain = fleet.offCatalog(hosts);
+            List<Host> candidates = plain.size() >= nodes ? plain : fleet.responsive(nowMillis);
+            return Placement.onExactly(Placement.preferredBy(run, candidates), nodes, wholeNodes > 0);
         }
         if (hosts.stream().noneMatch(host -> host.freeCores() > 0)) {
             return List.of();

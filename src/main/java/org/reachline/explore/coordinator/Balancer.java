@@ -27,6 +27,7 @@ final class Balancer {
     private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
     private static final int WORTHWHILE_BITS = 3;
+    private static final int LEAST_FRONTIER_FRACTION = 50;
     private static final double MAX_SKEW = 1.2;
     private static final double MAX_SLOWNESS = 1.7;
     private static final long LEAST_TIMING_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -101,7 +102,11 @@ final class Balancer {
             patienceNanos *= 2;
             return change(shape.stateBits(), equalWeights(1));
         }
-        return spreadHotStates(counts, loads) || relieveSlowOwners(counts, loads) || keepMoreAtHome(counts, loads);
+        boolean nearTheEnd = counts.frontier() < counts.visited() / LEAST_FRONTIER_FRACTION;
+        return !nearTheEnd
+                && (spreadHotStates(counts, loads)
+                        || relieveSlowOwners(counts, loads)
+                        || keepMoreAtHome(counts, loads));
     }
 
     /** While all are busy, or early on, skew only shows which workers have run ahead. */

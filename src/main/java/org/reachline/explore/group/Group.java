@@ -15,7 +15,7 @@ import org.reachline.transport.Peer;
 /** The workers of an attempt, the nodes they run on, and the routes between them. Thread-safe. */
 public final class Group {
     private static final int TREE_FANOUT = 20;
-    private static final int MAX_DIRECT_NODES = 64;
+    private static final int MAX_DIRECT_NODES = 40;
     private static final int COPY_TARGETS = 4;
 
     private final Plan plan;

@@ -47,6 +47,11 @@ The epoch rule first survived: no simulated message was late by two whole waves.
 Seed 114 found a real hang, fixed in `6f7df88`. A run that ended at the very cut that was meant to change its layout asked for
 counterexamples under the layout that the workers never got. It showed only after an unrelated change of the encoding.
 
+100,000 seeds at `715bbf5` found one **wrong count**, seed 82965. A node restarted in the middle of an attempt, and a fall-back to a
+checkpoint then asked every worker to join again. The node made a second worker of the same number, whose segments took the names of
+the first one's, with valid checksums. Since `44fc29a` no worker is asked twice, and a manifest holds each segment's checksum. The
+simulation now checks both rules in every seed. 101,200 seeds then passed on the code of `71cb80a`.
+
 ## Wrong guesses
 
 - Securing one segment at a time looked gentle, but a sync took 12 to 60 ms on the busy machine, and a worker fills 25

@@ -24,7 +24,7 @@ planes saved 36% of the bytes, XOR 42% and sorting 54%, and each cost 3 to 5 s o
 ## Choice
 
 - **Owner by the lowest bits**, as few as a sample shows to be even. It sends a fifth of the bytes. On loopback, where bytes
-  are nearly free, the whole state is as fast or faster; the choice is for real networks, where it was not measured.
+  are nearly free, the whole state is as fast or faster; the choice is for real networks, where the two were not compared.
 - **XOR, planes and zstd between machines**, with contexts that are kept. Sorting saves a little more and was the slowest.
   Within a machine, one-word states travel plain.
 - **No dropping of duplicates at the sender.** Hints leave few, and their parents mostly have different owners.

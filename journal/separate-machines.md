@@ -24,7 +24,7 @@ Without members it takes 13.7 s.
 
 ## 4. 64 direct links
 
-64 nodes that all talked to each other took 39.2 s for 1e9 states. Over the grid, which now starts above 40 nodes, and without members,
+64 nodes that all talked to each other took 39.2 s for 1e9 states. Over the grid, which now starts above 40 machines, and without members,
 they take 21.8 s. The two changes were not measured apart.
 
 ## Not solved

@@ -15,7 +15,11 @@ import org.reachline.transport.Peer;
 /** The workers of an attempt, the nodes they run on, and the routes between them. Thread-safe. */
 public final class Group {
     private static final int TREE_FANOUT = 20;
-    private static final int MAX_DIRECT_NODES = 40;
+    private static final int MAX_DIRECT_NODES = 64;
+
+    // A message between machines costs far more than one within a machine, so there the grid pays sooner.
+    private static final int MAX_DIRECT_MACHINES = 40;
+
     private static final int COPY_TARGETS = 4;
 
     private final Plan plan;
@@ -36,7 +40,9 @@ public final class Group {
                             .toList());
             nodeOfWorker.addAll(Collections.nCopies(member.threads(), member.peer()));
         }
-        gridColumns = nodes() <= MAX_DIRECT_NODES ? workers() : (int) Math.ceil(Math.sqrt(workers()));
+        long machines = nodeOfWorker.stream().map(Peer::machine).distinct().count();
+        boolean direct = nodes() <= MAX_DIRECT_NODES && machines <= MAX_DIRECT_MACHINES;
+        gridColumns = direct ? workers() : (int) Math.ceil(Math.sqrt(workers()));
     }
 
     public Plan plan() {

@@ -47,5 +47,5 @@ next attempt starts 1.2 s later, by when the dead node has fallen quiet and is p
 - Drawing new nodes after every failure moved a task away from its own checkpoint files. Now only repeated failures do.
 - 24 bytes a state was far too careful: three nodes of 256 MiB held 195 million states of a generated line.
 
-The simulation still has no cost for forming a group or reading a checkpoint, so it says nothing of speed-up. The
-largest run of it that was completed is 3,000 seeds.
+The simulation still has no cost for forming a group or reading a checkpoint, so it says nothing of speed-up. It
+passed 100,000 seeds at `449cb25`.

@@ -8,12 +8,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
-import java.util.zip.CheckedOutputStream;
+import org.reachline.store.Checksum;
 import org.reachline.store.DurableFiles;
 
 /** A durable file of a format version, a body and the CRC-32C of both. */
@@ -32,15 +29,13 @@ final class ChecksummedFile {
     private ChecksummedFile() {}
 
     static void write(Path file, Writer writer) throws IOException {
-        DurableFiles.write(file, output -> {
-            CRC32C checksum = new CRC32C();
-            var body = new DataOutputStream(
-                    new BufferedOutputStream(new CheckedOutputStream(output, checksum), BUFFER_BYTES));
+        DurableFiles.Content content = output -> {
+            var body = new DataOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
             body.writeInt(VERSION);
             writer.write(body);
             body.flush();
-            output.write(Ints.toByteArray((int) checksum.getValue()));
-        });
+        };
+        DurableFiles.write(file, output -> output.write(Ints.toByteArray(Checksum.writing(content, output))));
     }
 
     /** Reads the body, once the whole file has proved intact. */
@@ -62,9 +57,8 @@ final class ChecksummedFile {
             throw new DamageException(file + " is cut short");
         }
         try (var input = new DataInputStream(Files.newInputStream(file))) {
-            CRC32C checksum = new CRC32C();
-            new CheckedInputStream(beforeChecksum(file, input), checksum).transferTo(OutputStream.nullOutputStream());
-            if (input.readInt() != (int) checksum.getValue()) {
+            int checksum = Checksum.reading(beforeChecksum(file, input));
+            if (input.readInt() != checksum) {
                 throw new DamageException(file + " does not match its checksum");
             }
         }

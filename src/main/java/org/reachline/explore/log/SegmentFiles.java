@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.StoredSegment;
 import org.reachline.explore.table.Shape;
+import org.reachline.store.Checksum;
 import org.reachline.task.NoVerdictException;
 import org.reachline.transport.Peer;
 
@@ -78,7 +78,7 @@ final class SegmentFiles {
     void write(KeptSegment segment) {
         writes++;
         byte[] bytes = requireNonNull(segment.content).toBytes();
-        segment.checksum = checksumOf(bytes);
+        segment.checksum = Checksum.of(bytes);
         worker.await(
                 session.files().write(segment.fileName(), bytes),
                 _ -> {
@@ -108,15 +108,9 @@ final class SegmentFiles {
         return session.files()
                 .read(segment.fileName(), session.group().peers(segment.holders))
                 .thenApply(bytes -> {
-                    checkState(checksumOf(bytes) == segment.checksum, "%s holds other states", segment.fileName());
+                    checkState(Checksum.of(bytes) == segment.checksum, "%s holds other states", segment.fileName());
                     return bytes;
                 });
-    }
-
-    private static int checksumOf(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 
     /** Queues a sealed segment to be made durable. */

@@ -15,12 +15,12 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.graph.TaskSource;
+import org.reachline.store.Checksum;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
@@ -80,9 +80,7 @@ public final class LocalExplorer implements AutoCloseable {
                 locks = FileChannel.open(folder.resolve("locks"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 discardAbandoned();
             }
-            CRC32C checksum = new CRC32C();
-            checksum.update(task);
-            for (long position = checksum.getValue(); ; position++) {
+            for (long position = Integer.toUnsignedLong(Checksum.of(task)); ; position++) {
                 FileLock lock = tryLock(position);
                 if (lock != null) {
                     return lock;

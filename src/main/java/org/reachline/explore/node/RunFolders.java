@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
+import org.reachline.store.Checksum;
 import org.reachline.store.DurableFiles;
 import org.reachline.store.Folders;
 import org.reachline.task.NoVerdictException;
@@ -115,10 +115,7 @@ final class RunFolders {
     }
 
     private static int checksum(String run, String name, byte[] content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update((run + "/" + name).getBytes(StandardCharsets.UTF_8));
-        checksum.update(content);
-        return (int) checksum.getValue();
+        return Checksum.of((run + "/" + name).getBytes(StandardCharsets.UTF_8), content);
     }
 
     void delete(String run, String name) {

@@ -1,0 +1,70 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
+import org.reachline.testing.ReleasedFiles;
+
+/** Checks models in the data folders that a released version left. */
+class ReleasedDataFolderTest {
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        ReleasedFiles.unpack(folder);
+    }
+
+    @Test
+    void storedResultsAreReused() {
+        Result.Complete result =
+                complete(Run.of("check", "--json", "--data", folder.resolve("local"), folder.resolve("pusher.tnces"))
+                        .expect(1));
+
+        assertThat(result.states()).isEqualTo(8);
+        assertThat(result.work().configurationsReused()).isEqualTo(2);
+        assertThat(result.work().exploredStates()).isZero();
+    }
+
+    @Test
+    void storedSpacesServeAChangedModel() throws IOException {
+        Path model = folder.resolve("pusher.tnces");
+        Files.writeString(model, Files.readString(model).replaceAll("(?m)^switch .*$", ""));
+
+        Result.Complete result =
+                complete(Run.of("check", "--json", "--method", "compose", "--data", folder.resolve("local"), model)
+                        .expect(1));
+
+        assertThat(result.work().configurationsReused()).isZero();
+        assertThat(result.work().componentsReused()).isEqualTo(2);
+        assertThat(result.work().componentsBuilt()).isZero();
+    }
+
+    @Test
+    void aKilledCheckResumesFromItsCheckpoint() {
+        Result.Complete result = complete(Run.of(
+                        "check",
+                        "--json",
+                        "--no-reuse",
+                        "--threads",
+                        2,
+                        "--data",
+                        folder.resolve("suspended"),
+                        folder.resolve("line/main.tnces"))
+                .expect(0));
+
+        assertThat(result.work().resumedStates()).isEqualTo(20_950);
+        assertThat(result.states()).isEqualTo(412_160);
+        assertThat(result.edges()).isEqualTo(1_506_317);
+    }
+
+    private static Result.Complete complete(Run run) {
+        return (Result.Complete) run.results().getFirst();
+    }
+}

@@ -1,0 +1,81 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.CatalogMember;
+import org.reachline.check.Result;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobRecord;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.language.ModelReader;
+import org.reachline.report.Json;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.testing.ReleasedFiles;
+import org.reachline.transport.NettyTransport;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
+
+/** Opens the connection file and the catalog that a released version left. */
+@Timeout(120)
+class ReleasedClusterTest {
+    private static final Peer MEMBER = new Peer("node-1", "127.0.0.1", 25851, "vm");
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        ReleasedFiles.unpack(folder);
+    }
+
+    @Test
+    void theConnectionFileGivesItsMembersAndAUsableKey() throws IOException {
+        ClusterFile cluster = ClusterFile.read(folder.resolve("cluster.json"));
+
+        assertThat(cluster.catalog()).containsExactly(MEMBER);
+        assertThat(cluster.credentials().secret()).hasSize(64);
+        new NettyTransport(MEMBER, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), cluster.credentials())
+                .close();
+    }
+
+    @Test
+    void theCatalogKeepsTheModelsAndResultsOfItsSnapshotAndItsLog() throws IOException, InterruptedException {
+        // The catalog names its member's port, which may be taken here, so no socket is used.
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            Transport transport = network.join(MEMBER);
+            try (CatalogMember catalog = CatalogMember.start(transport, folder.resolve("node/catalog"));
+                    EventLoop loop = new EventLoop(transport)) {
+                while (catalog.lead().isEmpty()) {
+                    Thread.sleep(50);
+                }
+                JobLedger ledger = new JobLedger(catalog.lead().orElseThrow(), loop, LedgerLimits.DEFAULT);
+
+                assertThat(ledger.endedJobs()).isEqualTo(8);
+                assertHolds(ledger, "result-in-snapshot.json");
+                assertHolds(ledger, "result-in-log.json");
+            }
+        }
+    }
+
+    private void assertHolds(JobLedger ledger, String resultFile) throws IOException {
+        Result released = Json.read(Files.readAllBytes(folder.resolve(resultFile)), Result.class);
+        JobRecord job = ledger.find(released.job()).orElseThrow().job();
+
+        assertThat(job.owner()).isEqualTo("ada");
+        assertThat(ledger.result(job).unpack(Result.class)).isEqualTo(released);
+        assertThat(ModelReader.parse(ledger.spec(job).unpack().sources())
+                        .model()
+                        .configurations())
+                .hasSize(2);
+    }
+}

@@ -13,31 +13,35 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
- * A node's outgoing links: one for each peer and topic, so that no topic waits behind another. A link is opened on
+ * A lane's outgoing links: one for each peer and topic, so that no topic waits behind another. A link is opened on
  * first use, and again on the first use after it broke. Runs on the I/O thread.
  */
 final class Dialer {
     private static final int MAX_LINKS = 4096;
 
-    private record Route(Peer peer, Topic topic) {}
+    /** Leaves out the peer's machine, which the connection file and the peer itself may label differently. */
+    private record Route(String name, String host, int port, Topic topic) {}
 
     private final EventLoop ioThread;
     private final Credentials credentials;
     private final LinkEncryption encryption;
+    private final BiConsumer<Link, Frame> onMessage;
 
     /** Ordered from the least recently used. */
     private final Map<Route, OutgoingLink> links = new LinkedHashMap<>(16, 0.75f, true);
 
-    Dialer(EventLoop ioThread, Credentials credentials, LinkEncryption encryption) {
+    Dialer(EventLoop ioThread, Credentials credentials, LinkEncryption encryption, BiConsumer<Link, Frame> onMessage) {
         this.ioThread = ioThread;
         this.credentials = credentials;
         this.encryption = encryption;
+        this.onMessage = onMessage;
     }
 
     OutgoingLink link(Peer peer, Topic topic) throws IOException {
-        Route route = new Route(peer, topic);
+        Route route = new Route(peer.name(), peer.host(), peer.port(), topic);
         OutgoingLink known = links.get(route);
         if (known != null) {
             return known;
@@ -49,10 +53,10 @@ final class Dialer {
                     .orElseThrow(() -> new IOException("all " + MAX_LINKS + " links of this node are busy"))
                     .close("its place is needed");
         }
-        OutgoingLink link = new OutgoingLink(peer, topic, () -> links.remove(route));
+        OutgoingLink link = new OutgoingLink(peer, topic, onMessage, () -> links.remove(route));
         links.put(route, link);
         var _ = resolve(peer.host())
-                .thenAcceptAsync(address -> connect(link, peer, address), ioThread)
+                .thenAcceptAsync(address -> connect(link, route, address), ioThread)
                 .exceptionallyAsync(
                         failure -> {
                             link.close(failure);
@@ -82,7 +86,7 @@ final class Dialer {
         return address;
     }
 
-    private void connect(OutgoingLink link, Peer peer, InetAddress address) {
+    private void connect(OutgoingLink link, Route route, InetAddress address) {
         if (link.isClosed()) {
             return;
         }
@@ -94,11 +98,14 @@ final class Dialer {
                     protected void initChannel(Channel channel) {
                         Sockets.configure(channel);
                         encryption.secureOutgoing(channel, address);
+                        if (route.topic() == Topic.CATALOG) {
+                            channel.pipeline().addFirst(LaneSwitch.request());
+                        }
                         channel.pipeline()
-                                .addLast(new Handshake(credentials, Handshake.Role.DIALER, peer.name()), link);
+                                .addLast(new Handshake(credentials, Handshake.Role.DIALER, route.name()), link);
                     }
                 })
-                .connect(address, peer.port())
+                .connect(address, route.port())
                 .addListener(connected -> {
                     if (!connected.isSuccess()) {
                         link.close(connected.cause());

@@ -23,6 +23,10 @@ record Frame(Kind kind, Topic topic, int call, byte[] payload) {
         ALIVE
     }
 
+    static Frame message(Topic topic, byte[] payload) {
+        return new Frame(Kind.MESSAGE, topic, 0, payload);
+    }
+
     /** Reads a header, and returns its frame with the payload yet to be filled. */
     static Frame readHeader(ByteBuf header) throws IOException {
         int kind = header.readUnsignedByte();

@@ -14,11 +14,15 @@ import org.slf4j.LoggerFactory;
 public final class Handlers {
     private static final Logger LOG = LoggerFactory.getLogger(Handlers.class);
 
-    private final Map<Topic, Consumer<byte[]>> listeners = new ConcurrentHashMap<>();
+    private final Map<Topic, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<Topic, Function<byte[], CompletableFuture<byte[]>>> services = new ConcurrentHashMap<>();
 
     public void listen(Topic topic, Consumer<byte[]> handler) {
-        listeners.put(topic, handler);
+        converse(topic, (payload, _) -> handler.accept(payload));
+    }
+
+    void converse(Topic topic, Listener listener) {
+        listeners.put(topic, listener);
     }
 
     public void serve(Topic topic, Function<byte[], CompletableFuture<byte[]>> service) {
@@ -26,9 +30,9 @@ public final class Handlers {
     }
 
     /** Hands over a one-way message, or drops it if nobody listens. */
-    public void deliver(Topic topic, byte[] payload) {
+    public void deliver(Topic topic, byte[] payload, Consumer<byte[]> wayBack) {
         try {
-            listeners.getOrDefault(topic, _ -> {}).accept(payload);
+            listeners.getOrDefault(topic, (_, _) -> {}).hear(payload, wayBack);
         } catch (RuntimeException e) {
             LOG.warn("Dropped a message on {}", topic, e);
         }

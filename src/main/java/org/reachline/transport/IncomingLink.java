@@ -3,53 +3,83 @@ package org.reachline.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The acceptor's end of a link: hands messages and requests to their handlers, and sends the replies. */
 final class IncomingLink extends Link {
-    private static final int HANDSHAKE_TICKS = 20;
+    /** A dialer that has been owed a sign of life for this long gets one. Any frame will do, so few are needed. */
+    private static final int ALIVE_TICKS = 3;
+
     private static final int MAX_OPEN_REQUESTS = 1 << 17;
     private static final Frame ALIVE = new Frame(Frame.Kind.ALIVE, Topic.SCHEDULE, 0, new byte[0]);
 
     private final String origin;
     private final Handlers handlers;
+    private final BiConsumer<Link, Frame> onMessage;
     private final Executor ioThread;
     private final Consumer<IncomingLink> onClose;
     private int openRequests;
-    private int silentTicks = 1;
+    private int silentTicks;
+    private boolean heardSinceSent;
+    private int owingTicks;
 
-    IncomingLink(String origin, Handlers handlers, Executor ioThread, Consumer<IncomingLink> onClose) {
+    IncomingLink(
+            String origin,
+            Handlers handlers,
+            BiConsumer<Link, Frame> onMessage,
+            Executor ioThread,
+            Consumer<IncomingLink> onClose) {
         this.origin = origin;
         this.handlers = handlers;
+        this.onMessage = onMessage;
         this.ioThread = ioThread;
         this.onClose = onClose;
     }
 
     @Override
     void heard() {
+        heardSinceSent = true;
         silentTicks = 0;
     }
 
     @Override
     void received(Frame frame) throws IOException {
         switch (frame.kind()) {
-            case MESSAGE -> handlers.deliver(frame.topic(), frame.payload());
+            case MESSAGE -> onMessage.accept(this, frame);
             case REQUEST -> answer(frame.topic(), frame.call(), frame.payload());
             case REPLY, FAILURE, ALIVE -> throw new IOException("the dialer sent a " + frame.kind());
         }
     }
 
     @Override
+    void send(Frame frame, CompletableFuture<Void> sent) {
+        if (offer(frame, sent)) {
+            heardSinceSent = false;
+            owingTicks = 0;
+        } else {
+            close("the dialer does not take what it is sent");
+        }
+    }
+
+    @Override
     void tick() {
-        if ((silentTicks == 0 || openRequests > 0) && !hasUnsentFrames()) {
+        if ((heardSinceSent || openRequests > 0) && ++owingTicks >= ALIVE_TICKS && !hasUnsentFrames()) {
             reply(ALIVE);
         }
         if (++silentTicks > (isProven() ? 2 * IDLE_TICKS : HANDSHAKE_TICKS) && openRequests == 0) {
             close("the dialer is silent");
         }
+    }
+
+    /** A connection that moves to another lane gets a new link there. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        onClose.accept(this);
     }
 
     @Override
@@ -85,8 +115,6 @@ final class IncomingLink extends Link {
     }
 
     private void reply(Frame frame) {
-        if (!offer(frame, new CompletableFuture<>())) {
-            close("the dialer does not take its replies");
-        }
+        send(frame, new CompletableFuture<>());
     }
 }

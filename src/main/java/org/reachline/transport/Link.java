@@ -26,6 +26,9 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
     /** The dialer closes a link that has been unused for this long. */
     static final int IDLE_TICKS = 120;
 
+    /** Both ends wait this long for a handshake. To start it again would only add to the load that delays it. */
+    static final int HANDSHAKE_TICKS = 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
     /** After so many chunks in a row, other links get their turn. */
@@ -43,6 +46,9 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
 
     abstract void received(Frame frame) throws IOException;
 
+    /** Queues a frame, or fails its future. */
+    abstract void send(Frame frame, CompletableFuture<Void> sent);
+
     abstract void tick();
 
     /** Is called once, before any future of this link fails. */
@@ -50,6 +56,11 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
 
     final boolean isProven() {
         return proven;
+    }
+
+    /** Tells whether the other machine has taken the connection, which it does even while its node is too busy to. */
+    final boolean isConnected() {
+        return channel != null && channel.isActive();
     }
 
     final boolean isClosed() {
@@ -60,9 +71,10 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
         return !queue.isEmpty();
     }
 
-    /** Queues a frame, or returns false if the link is closed or full. */
+    /** Queues a frame, or fails its future and returns false if the link is closed or full. */
     final boolean offer(Frame frame, CompletableFuture<Void> sent) {
         if (closed || !queue.offer(frame, sent)) {
+            sent.completeExceptionally(new IOException(this + (closed ? " is closed" : " is full")));
             return false;
         }
         scheduleTurn();

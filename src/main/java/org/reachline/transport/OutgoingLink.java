@@ -6,17 +6,19 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /** The dialer's end of a link: sends one topic's messages and requests to one peer, and matches the replies. */
 final class OutgoingLink extends Link {
     /** Control links give up early, since after a partition a new connection beats TCP's growing wait to resend. */
-    private static final int CONTROL_SILENCE_TICKS = 6;
+    private static final int CONTROL_SILENCE_TICKS = 7;
 
     private static final int BULK_SILENCE_TICKS = 20;
     private static final int MAX_OPEN_CALLS = 1 << 16;
 
     private final Peer peer;
     private final Topic topic;
+    private final BiConsumer<Link, Frame> onMessage;
     private final Runnable onClose;
     private final Map<Integer, CompletableFuture<byte[]>> openCalls = new ConcurrentHashMap<>();
     private int lastCall;
@@ -24,14 +26,19 @@ final class OutgoingLink extends Link {
     private int silentTicks;
     private int idleTicks;
 
-    OutgoingLink(Peer peer, Topic topic, Runnable onClose) {
+    OutgoingLink(Peer peer, Topic topic, BiConsumer<Link, Frame> onMessage, Runnable onClose) {
         this.peer = peer;
         this.topic = topic;
+        this.onMessage = onMessage;
         this.onClose = onClose;
     }
 
-    void send(byte[] payload, CompletableFuture<Void> sent) {
-        enqueue(new Frame(Frame.Kind.MESSAGE, topic, 0, payload), sent);
+    @Override
+    void send(Frame frame, CompletableFuture<Void> sent) {
+        if (offer(frame, sent)) {
+            sentSinceHeard = true;
+            idleTicks = 0;
+        }
     }
 
     void call(byte[] payload, CompletableFuture<Void> sent, CompletableFuture<byte[]> reply) {
@@ -42,7 +49,7 @@ final class OutgoingLink extends Link {
         int call = ++lastCall;
         openCalls.put(call, reply);
         var _ = reply.whenComplete((_, _) -> openCalls.remove(call));
-        enqueue(new Frame(Frame.Kind.REQUEST, topic, call, payload), sent);
+        send(new Frame(Frame.Kind.REQUEST, topic, call, payload), sent);
     }
 
     /** Tells whether closing would lose nothing. */
@@ -60,7 +67,8 @@ final class OutgoingLink extends Link {
     void received(Frame frame) throws IOException {
         CompletableFuture<byte[]> reply = openCalls.get(frame.call());
         switch (frame.kind()) {
-            case MESSAGE, REQUEST -> throw new IOException("the acceptor sent a " + frame.kind());
+            case MESSAGE -> onMessage.accept(this, frame);
+            case REQUEST -> throw new IOException("the acceptor sent a " + frame.kind());
             case ALIVE -> {}
             case REPLY -> {
                 if (reply != null) {
@@ -99,18 +107,12 @@ final class OutgoingLink extends Link {
     }
 
     private int silenceLimit() {
+        if (isConnected() && !isProven()) {
+            return HANDSHAKE_TICKS;
+        }
         return switch (topic) {
             case SCHEDULE, CATALOG -> CONTROL_SILENCE_TICKS;
             case EXPLORE, SEGMENTS, STORE -> BULK_SILENCE_TICKS;
         };
-    }
-
-    private void enqueue(Frame frame, CompletableFuture<Void> sent) {
-        if (offer(frame, sent)) {
-            sentSinceHeard = true;
-            idleTicks = 0;
-        } else {
-            sent.completeExceptionally(new IOException(this + " is full"));
-        }
     }
 }

@@ -11,7 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 
-/** The settings of the I/O thread and of every link's socket: little memory for each, and short turns. */
+/** The settings of the I/O threads and of every link's socket: little memory for each, and short turns. */
 final class Sockets {
     private static final int PAGE_BYTES = 8 << 10;
 
@@ -27,10 +27,10 @@ final class Sockets {
 
     private Sockets() {}
 
-    static EventLoop newIoThread() {
+    static EventLoop newIoThread(String name) {
         return new SingleThreadIoEventLoop(
                 null,
-                new DefaultThreadFactory("transport", true),
+                new DefaultThreadFactory(name, true),
                 NioIoHandler.newFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),

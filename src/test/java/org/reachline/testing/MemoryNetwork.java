@@ -98,7 +98,7 @@ public final class MemoryNetwork implements AutoCloseable {
 
         @Override
         public CompletableFuture<Void> send(Peer to, Topic topic, byte[] payload) {
-            return carry(to, payload, receiver -> receiver.handlers.deliver(topic, payload));
+            return carry(to, payload, receiver -> receiver.handlers.deliver(topic, payload, _ -> {}));
         }
 
         @Override

@@ -80,6 +80,50 @@ class NettyTransportTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAnswerReachesASenderThatCannotBeDialed(boolean tls) throws Exception {
+        Peer listening = peer("a");
+        Peer hidden = peer("a");
+        NettyTransport sender = new NettyTransport(
+                hidden, new InetSocketAddress(listening.host(), listening.port()), CREDENTIALS, _ -> !tls);
+        started.add(sender);
+        NettyTransport receiver = start(peer("b"), CREDENTIALS, tls);
+        receiver.converse(Topic.SCHEDULE, (payload, wayBack) -> wayBack.accept(payload));
+        BlockingQueue<byte[]> answers = new LinkedBlockingQueue<>();
+        sender.listen(Topic.SCHEDULE, answers::add);
+        for (Peer to : List.of(receiver.self(), hidden)) {
+            sender.send(to, Topic.SCHEDULE, HELLO).join();
+            assertThat(answers.take()).isEqualTo(HELLO);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCatalogTalksWhileAllOtherTrafficStandsStill(boolean tls) throws Exception {
+        Transport caller = start(peer("a"), CREDENTIALS, tls);
+        Transport server = start(peer("b"), CREDENTIALS, tls);
+        server.serve(Topic.CATALOG, CompletableFuture::completedFuture);
+        caller.call(server.self(), Topic.CATALOG, HELLO, PATIENCE).join();
+        CountDownLatch stuck = new CountDownLatch(2);
+        CountDownLatch release = new CountDownLatch(1);
+        try {
+            for (Transport end : List.of(caller, server)) {
+                end.listen(Topic.SCHEDULE, _ -> {
+                    stuck.countDown();
+                    Uninterruptibles.awaitUninterruptibly(release);
+                });
+                end.send(end.self(), Topic.SCHEDULE, HELLO).join();
+            }
+            stuck.await();
+            assertThat(caller.call(server.self(), Topic.CATALOG, HELLO, PATIENCE)
+                            .join())
+                    .isEqualTo(HELLO);
+        } finally {
+            release.countDown();
+        }
+    }
+
     @Test
     void aFailingServiceFailsOnlyItsCall() throws Exception {
         Transport caller = start("a");

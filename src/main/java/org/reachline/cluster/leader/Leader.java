@@ -15,6 +15,7 @@ import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
 import org.reachline.transport.Peer;
@@ -60,12 +61,12 @@ public final class Leader {
         return desk;
     }
 
-    public void receive(Packet.Seek seek) {
-        sessions.offer(seek);
+    public void receive(Packet.Seek seek, Sender sender) {
+        sessions.offer(seek, sender);
     }
 
-    public void receive(Packet.Reports reports) {
-        changed |= sessions.receive(reports);
+    public void receive(Packet.Reports reports, Sender sender) {
+        changed |= sessions.receive(reports, sender);
     }
 
     /** Starts what the latest events allow, and sends the orders. */

@@ -1,12 +1,11 @@
 package org.reachline.cluster.leader;
 
-import org.reachline.cluster.protocol.Heartbeats;
-
 /**
- * How long a worker may be silent before it is given up. It is longer while there are signs of overload, when silence
+ * How long a worker may be silent before it is given up, beyond the slack of the heartbeats. It is longer while there are signs of overload, when silence
  * is more likely a delay than a death, and giving nodes up would only add to the load.
  */
 final class Patience {
+    private static final long SHORTEST_MILLIS = 3_000;
     private static final long LONGEST_MILLIS = 8_000;
     private static final long MEMORY_MILLIS = 20_000;
     private static final int MASS_SILENCE_NODES = 3;
@@ -27,6 +26,6 @@ final class Patience {
      */
     long millis(int quietNodes, int nodes) {
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
-        return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, Heartbeats.DEAD_MILLIS, LONGEST_MILLIS);
+        return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
     }
 }

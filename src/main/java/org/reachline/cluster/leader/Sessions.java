@@ -14,6 +14,7 @@ import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
 import org.reachline.transport.Peer;
@@ -47,10 +48,15 @@ final class Sessions {
         final Peer peer;
         final Channel<Order> channel;
         long heardMillis = environment.nowMillis();
+        /** The way that the worker was last heard by. */
+        Sender sender;
+        /** The pace that the worker was last told, and so expects. */
+        Heartbeats told = Heartbeats.BRISK;
 
-        Session(Peer peer, long number) {
+        Session(Peer peer, long number, Sender sender) {
+            this.sender = sender;
             this.peer = peer;
-            this.channel = new Channel<>(number, Heartbeats.LEADER_MILLIS);
+            this.channel = new Channel<>(number);
         }
 
         void send(Order order) {
@@ -59,7 +65,10 @@ final class Sessions {
         }
 
         void flush() {
-            channel.flush(environment.nowMillis(), frame -> environment.send(peer, new Packet.Orders(frame)));
+            channel.flush(environment.nowMillis(), told.leaderMillis(), frame -> {
+                told = pace();
+                sender.answer(new Packet.Orders(frame, told));
+            });
         }
     }
 
@@ -71,23 +80,40 @@ final class Sessions {
         this.lookedMillis = environment.nowMillis();
     }
 
-    void offer(Packet.Seek seek) {
-        if (!byNumber.containsKey(seek.session())) {
-            environment.send(seek.worker(), new Packet.Offer(lead.self(), seek.session(), ++lastNumber));
+    /** A new process gets its offer at the address that it gives, so that a node that nobody can reach never joins. */
+    void offer(Packet.Seek seek, Sender sender) {
+        Session held = byNumber.get(seek.session());
+        if (held != null) {
+            held.sender = sender;
+            return;
+        }
+        Optional<Peer> namesake = namesake(seek.worker());
+        if (namesake.isPresent()) {
+            sender.answer(new Packet.NameTaken(namesake.get()));
+            return;
+        }
+        Packet offer = new Packet.Offer(lead.self(), seek.session(), ++lastNumber);
+        if (seek.fromNewProcess()) {
+            environment.send(seek.worker(), offer);
+        } else {
+            sender.answer(offer);
         }
     }
 
     /** Takes a worker's frame, and tells whether it held anything new. */
-    boolean receive(Packet.Reports reports) {
+    boolean receive(Packet.Reports reports, Sender sender) {
         Frame<Report> frame = reports.frame();
         if (!frame.messages().isEmpty() && frame.messages().getFirst() instanceof Report.Hello hello) {
-            open(frame.session(), hello);
+            open(frame.session(), hello, sender);
         }
         Session session = byNumber.get(frame.session());
         if (session == null) {
+            sender.answer(new Packet.Referral(lead.self()));
             return false;
         }
-        patience.heardAfter(environment.nowMillis() - session.heardMillis, environment.nowMillis());
+        session.sender = sender;
+        patience.heardAfter(
+                environment.nowMillis() - session.heardMillis - pace().slackMillis(), environment.nowMillis());
         session.heardMillis = environment.nowMillis();
         List<Report> news = session.channel.receive(frame, environment.nowMillis());
         scheduler.hear(session.peer.name(), reports.vitals(), news);
@@ -119,12 +145,25 @@ final class Sessions {
             byNumber.values()
                     .forEach(session -> session.heardMillis = Math.min(nowMillis, session.heardMillis + gapMillis));
         }
-        int quiet = silentFor(Heartbeats.QUIET_MILLIS).size();
+        Heartbeats pace = pace();
+        int quiet = silentFor(pace.quietMillis()).size();
 
-        for (Session session : silentFor(patience.millis(quiet, byNumber.size()))) {
+        for (Session session : silentFor(patience.millis(quiet, byNumber.size()) + pace.slackMillis())) {
             close(session, "silent for " + (nowMillis - session.heardMillis) + " ms");
         }
         byNumber.values().forEach(Session::flush);
+    }
+
+    private Heartbeats pace() {
+        return Heartbeats.of(byNumber.size());
+    }
+
+    /** Returns the node that is in session under this one's name but at another address. */
+    private Optional<Peer> namesake(Peer worker) {
+        return Optional.ofNullable(latestByNode.get(worker.name()))
+                .map(byNumber::get)
+                .map(session -> session.peer)
+                .filter(holder -> !holder.host().equals(worker.host()) || holder.port() != worker.port());
     }
 
     private List<Session> silentFor(long millis) {
@@ -134,14 +173,14 @@ final class Sessions {
                 .toList();
     }
 
-    private void open(long number, Report.Hello hello) {
+    private void open(long number, Report.Hello hello, Sender sender) {
         String node = hello.peer().name();
         long latest = latestByNode.getOrDefault(node, lead.firstNumber());
-        if (number <= latest || number > lastNumber) {
+        if (number <= latest || number > lastNumber || namesake(hello.peer()).isPresent()) {
             return;
         }
         Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
-        Session session = new Session(hello.peer(), number);
+        Session session = new Session(hello.peer(), number, sender);
         latestByNode.put(node, number);
         byNumber.put(number, session);
         session.send(directory);

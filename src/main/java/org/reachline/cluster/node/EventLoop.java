@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.store.Cbor;
+import org.reachline.transport.Listener;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
@@ -34,13 +35,15 @@ final class EventLoop implements Environment, AutoCloseable {
         this.transport = transport;
     }
 
-    void start(Roles roles) {
-        transport.listen(Topic.SCHEDULE, payload -> {
-            if (!overloaded()) {
-                execute(() -> roles.receive(Cbor.read(payload, Packet.class)));
-            }
-        });
+    /** Starts the thread, and returns what passes packets to it. */
+    Listener start(Roles roles) {
         thread = Optional.of(Thread.ofPlatform().daemon().name("node").start(() -> run(roles)));
+        return (payload, wayBack) -> {
+            if (!overloaded()) {
+                execute(() ->
+                        roles.receive(Cbor.read(payload, Packet.class), answer -> wayBack.accept(Cbor.write(answer))));
+            }
+        };
     }
 
     boolean overloaded() {

@@ -59,7 +59,7 @@ public final class Node implements AutoCloseable {
         Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT.withRetention(config.retention()));
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
-        loop.start(roles);
+        transport.converse(Topic.SCHEDULE, loop.start(roles));
         var _ = whenCatalogMember()
                 .thenCompose(_ -> when(catalog::caughtUp))
                 .thenRun(() -> LOG.info("This catalog member has caught up"));

@@ -8,6 +8,7 @@ import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.leader.Leader;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.worker.Worker;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ final class Roles {
     private final Worker worker;
     private final Environment environment;
     private final LedgerLimits limits;
+    private final Standbys standbys = new Standbys();
     private Optional<Term> term = Optional.empty();
 
     Roles(Peer self, Catalog catalog, Worker worker, Environment environment, LedgerLimits limits) {
@@ -47,10 +49,14 @@ final class Roles {
         return worker.leader();
     }
 
-    void receive(Packet packet) {
+    void receive(Packet packet, Sender sender) {
         switch (packet) {
-            case Packet.Seek seek -> term.ifPresentOrElse(held -> held.leader().receive(seek), () -> forward(seek));
-            case Packet.Reports reports -> term.ifPresent(held -> held.leader().receive(reports));
+            case Packet.Standby(String name) -> standbys.note(name, sender);
+            case Packet.Seek seek ->
+                term.ifPresentOrElse(held -> held.leader().receive(seek, sender), () -> refer(seek, sender));
+            case Packet.Reports reports -> term.ifPresent(held -> held.leader().receive(reports, sender));
+            case Packet.Referral referral -> worker.receive(referral);
+            case Packet.NameTaken refusal -> worker.receive(refusal);
             case Packet.Offer offer -> worker.receive(offer);
             case Packet.Orders orders -> worker.receive(orders);
         }
@@ -75,14 +81,16 @@ final class Roles {
 
     private Term begin(Catalog.Lead lead) {
         LOG.info("Leading in term {}", lead.term());
+        standbys.tellAll(new Packet.Referral(self));
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         return new Term(lead, new Leader(self, lead, catalog::members, environment, limits, meters), meters);
     }
 
-    private void forward(Packet.Seek seek) {
+    private void refer(Packet.Seek seek, Sender sender) {
+        standbys.note(seek.worker().name(), sender);
         catalog.leader()
                 .or(worker::leader)
-                .filter(_ -> !seek.forwarded())
-                .ifPresent(leader -> environment.send(leader, new Packet.Seek(seek.worker(), seek.session(), true)));
+                .filter(leader -> !leader.name().equals(self.name()))
+                .ifPresent(leader -> sender.answer(new Packet.Referral(leader)));
     }
 }

@@ -11,23 +11,27 @@ import java.util.function.Consumer;
  * <p>What it holds is bounded by the work in hand, since a session ends after a few seconds of silence.
  */
 public final class Channel<M extends Message> {
-    private static final long RESEND_MILLIS = 1_500;
+    /** The wait doubles, since the other end is more often slow than deaf. */
+    private static final long FIRST_RESEND_MILLIS = 1_500;
+
+    private static final long LONGEST_RESEND_MILLIS = 6_000;
     private static final long ACKNOWLEDGE_MILLIS = 300;
     private static final int WINDOW_MESSAGES = 2_048;
     private static final int FRAME_CARGO_BYTES = 1 << 20;
 
     private final long session;
-    private final long heartbeatMillis;
+
     private final List<M> unacknowledged = new ArrayList<>();
     private long acknowledged;
     private int inFlight;
     private long received;
     private long resendAtMillis;
-    private long speakAtMillis = Long.MIN_VALUE;
+    private long resendMillis = FIRST_RESEND_MILLIS;
+    private long spokeMillis = Long.MIN_VALUE;
+    private long acknowledgeAtMillis = Long.MAX_VALUE;
 
-    public Channel(long session, long heartbeatMillis) {
+    public Channel(long session) {
         this.session = session;
-        this.heartbeatMillis = heartbeatMillis;
     }
 
     public long session() {
@@ -46,11 +50,12 @@ public final class Channel<M extends Message> {
             unacknowledged.subList(0, arrived).clear();
             acknowledged += arrived;
             inFlight = Math.max(0, inFlight - arrived);
-            resendAtMillis = nowMillis + RESEND_MILLIS;
+            resendMillis = FIRST_RESEND_MILLIS;
+            resendAtMillis = nowMillis + resendMillis;
         }
         List<R> messages = frame.messages();
         if (!messages.isEmpty()) {
-            speakAtMillis = Math.min(speakAtMillis, nowMillis + ACKNOWLEDGE_MILLIS);
+            acknowledgeAtMillis = Math.min(acknowledgeAtMillis, nowMillis + ACKNOWLEDGE_MILLIS);
         }
         long known = received - frame.first();
         if (known < 0 || known >= messages.size()) {
@@ -61,20 +66,22 @@ public final class Channel<M extends Message> {
     }
 
     /** Emits the frames that are due, if any. */
-    public void flush(long nowMillis, Consumer<Frame<M>> out) {
+    public void flush(long nowMillis, long heartbeatMillis, Consumer<Frame<M>> out) {
         if (inFlight > 0 && nowMillis >= resendAtMillis) {
             inFlight = 0;
+            resendMillis = Math.min(LONGEST_RESEND_MILLIS, 2 * resendMillis);
         }
         if (inFlight == 0) {
-            resendAtMillis = nowMillis + RESEND_MILLIS;
+            resendAtMillis = nowMillis + resendMillis;
         }
         int sendable = Math.min(unacknowledged.size(), WINDOW_MESSAGES);
-        while (inFlight < sendable || nowMillis >= speakAtMillis) {
+        while (inFlight < sendable || nowMillis >= Math.min(acknowledgeAtMillis, spokeMillis + heartbeatMillis)) {
             int first = inFlight;
             for (int cargo = 0; inFlight < sendable && cargo < FRAME_CARGO_BYTES; inFlight++) {
                 cargo += unacknowledged.get(inFlight).cargoBytes();
             }
-            speakAtMillis = nowMillis + heartbeatMillis;
+            spokeMillis = nowMillis;
+            acknowledgeAtMillis = Long.MAX_VALUE;
             List<M> messages = List.copyOf(unacknowledged.subList(first, inFlight));
             out.accept(new Frame<>(session, received, acknowledged + first, messages));
         }

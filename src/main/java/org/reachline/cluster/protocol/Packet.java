@@ -6,15 +6,29 @@ import org.reachline.transport.Peer;
 /** One transmission between a worker and a catalog member. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Packet {
-    /** A worker hears nothing in this session and looks for the leader. A follower passes this on, once. */
-    record Seek(Peer worker, long session, boolean forwarded) implements Packet {}
+    /** Keeps a worker's link to a member open, so that it is there when that member comes to lead. */
+    record Standby(String worker) implements Packet {}
+
+    /** A worker asks for a session in place of this one. */
+    record Seek(Peer worker, long session) implements Packet {
+        /** Tells whether this process has never had a session. */
+        public boolean fromNewProcess() {
+            return session < 0;
+        }
+    }
+
+    /** Tells a worker where to seek. */
+    record Referral(Peer leader) implements Packet {}
 
     /** The leader offers a session in place of one that it does not hold. Later offers have greater numbers. */
     record Offer(Peer leader, long replaces, long session) implements Packet {}
+
+    /** The leader offers none, since a node at another address is in session under the same name. */
+    record NameTaken(Peer holder) implements Packet {}
 
     /** From a worker to the leader. With no reports it is a heartbeat. */
     record Reports(Frame<Report> frame, Vitals vitals) implements Packet {}
 
     /** From the leader to a worker. With no orders it is a heartbeat. */
-    record Orders(Frame<Order> frame) implements Packet {}
+    record Orders(Frame<Order> frame, Heartbeats pace) implements Packet {}
 }

@@ -165,7 +165,7 @@ final class Attempts {
         LOG.warn("{} failed: {}", describe(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.name().toLowerCase(Locale.ROOT))
                 .increment();
-        if (attempt.run.setbacks.fail(kind, attempt.cores, environment.nowMillis())) {
+        if (attempt.run.setbacks.fail(kind, attempt.cores, fleet.quietMillis(), environment.nowMillis())) {
             attempt.run.promisedCores = attempt.cores;
             requeue(attempt);
         } else {

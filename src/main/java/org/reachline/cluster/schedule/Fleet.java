@@ -10,8 +10,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.transport.Peer;
 
 /**
@@ -66,15 +68,20 @@ final class Fleet {
         return hosts.values();
     }
 
+    /** Returns the silence after which a worker gets no new work. */
+    long quietMillis() {
+        return Heartbeats.of(hosts.size()).quietMillis();
+    }
+
     /** Returns those that have been heard just now. */
     List<Host> responsive(long nowMillis) {
-        return all().stream().filter(host -> host.responsive(nowMillis)).toList();
+        return all().stream().filter(heardJustBefore(nowMillis)).toList();
     }
 
     /** Returns those that should get work, in a steady order. */
     List<Host> usable(long nowMillis) {
         return withDisk().stream()
-                .filter(host -> works(host) && host.responsive(nowMillis))
+                .filter(heardJustBefore(nowMillis).and(this::works))
                 .sorted(Comparator.comparing(this::isMember))
                 .toList();
     }
@@ -103,6 +110,11 @@ final class Fleet {
             }
         }
         return Stream.concat(elsewhere.stream(), nearby.stream()).limit(SPARES).toList();
+    }
+
+    private Predicate<Host> heardJustBefore(long nowMillis) {
+        long sinceMillis = nowMillis - quietMillis();
+        return host -> host.heardMillis > sinceMillis;
     }
 
     private boolean works(Host host) {

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.cluster.ClusterStatus;
-import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
@@ -50,10 +49,6 @@ final class Host {
 
     long memoryBytes() {
         return hello.memoryBytes();
-    }
-
-    boolean responsive(long nowMillis) {
-        return nowMillis - heardMillis < Heartbeats.QUIET_MILLIS;
     }
 
     boolean hasDisk() {

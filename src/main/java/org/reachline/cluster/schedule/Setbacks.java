@@ -1,7 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.cluster.protocol.Heartbeats;
-
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class Setbacks {
     /** What a failure costs of a run's allowance. The likelier it is to repeat, the more. */
@@ -36,12 +34,11 @@ final class Setbacks {
      * <p>Unless the cause is known, the next attempt waits until a dead member would have fallen quiet. If failures
      * repeat, some of the members may be unable to reach each other, and the group is halved.
      */
-    boolean fail(Kind kind, int cores, long nowMillis) {
+    boolean fail(Kind kind, int cores, long quietMillis, long nowMillis) {
         spent += kind.cost;
         if (kind != Kind.NODE_LOST) {
             sinceCheckpoint++;
-            retryAtMillis = nowMillis
-                    + Math.min(LONGEST_PAUSE_MILLIS, Heartbeats.QUIET_MILLIS * Math.ceilDiv(sinceCheckpoint, 3));
+            retryAtMillis = nowMillis + Math.min(LONGEST_PAUSE_MILLIS, quietMillis * Math.ceilDiv(sinceCheckpoint, 3));
             if (sinceCheckpoint > 1) {
                 narrowedCores = Math.max(1, cores / 2);
                 narrowedUntilMillis = nowMillis + NARROWED_MILLIS;

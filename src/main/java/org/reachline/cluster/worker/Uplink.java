@@ -3,11 +3,9 @@ package org.reachline.cluster.worker;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.Channel;
 import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
@@ -21,80 +19,90 @@ import org.slf4j.LoggerFactory;
  * A worker's session with whichever member leads. One thread uses it.
  *
  * <p>A worker that does not hear the leader stops speaking in its session, so that a link that works only one way
- * looks dead from both ends. It then asks one catalog member after another for the leader.
+ * looks dead from both ends.
  */
 final class Uplink {
     private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
-    private static final long SEEK_MILLIS = 300;
+    private static final long COMPLAINT_MILLIS = 30_000;
 
-    private final Peer self;
     private final Environment environment;
-    private final List<Peer> firstMembers;
-    private List<Peer> members;
+    private final MemberLinks members;
     private Channel<Report> channel;
+    private Heartbeats pace = Heartbeats.BRISK;
     private @Nullable Peer leader;
     private long heardMillis;
-    private long seekAtMillis = Long.MIN_VALUE;
-    private int turn;
+    private long complainAtMillis = Long.MIN_VALUE;
 
     /**
      * The nonce is negative and differs at each start, so that no offer to an earlier process is taken for one to this.
      */
     Uplink(Peer self, List<Peer> members, long nonce, Environment environment) {
-        this.self = self;
         this.environment = environment;
-        this.firstMembers = List.copyOf(members);
-        this.members = firstMembers;
-        this.channel = new Channel<>(nonce, Heartbeats.WORKER_MILLIS);
-        this.turn = Long.hashCode(nonce);
+        this.members = new MemberLinks(self, members, Long.hashCode(nonce), environment);
+        this.channel = new Channel<>(nonce);
     }
 
     /** Returns the leader that it hears, if any. */
     Optional<Peer> leader() {
-        return Optional.ofNullable(leader)
-                .filter(_ -> environment.nowMillis() - heardMillis < Heartbeats.LEADERLESS_MILLIS);
+        return Optional.ofNullable(leader).filter(_ -> environment.nowMillis() - heardMillis < pace.leaderlessMillis());
     }
 
     void learnMembers(List<Peer> current) {
-        members = Stream.concat(current.stream(), firstMembers.stream())
-                .distinct()
-                .toList();
+        members.learn(current);
     }
 
-    /** Starts the offered session, if it replaces the present one. What was not delivered in that one is dropped. */
+    void receive(Packet.Referral referral) {
+        members.refer(referral.leader());
+    }
+
+    void receive(Packet.NameTaken refusal) {
+        if (environment.nowMillis() >= complainAtMillis) {
+            complainAtMillis = environment.nowMillis() + COMPLAINT_MILLIS;
+            Peer holder = refusal.holder();
+            LOG.error(
+                    "Refused: the name {} is taken by the node at {}:{}. Give this node another --name, or it waits until that one has stopped",
+                    holder.name(),
+                    holder.host(),
+                    holder.port());
+        }
+    }
+
+    /**
+     * Starts the offered session, if it replaces the present one. What was not delivered in that one is dropped. A
+     * leader that is heard is never left for an earlier one.
+     */
     boolean accept(Packet.Offer offer) {
-        if (offer.replaces() != channel.session()) {
+        if (offer.replaces() != channel.session() || (offer.session() < channel.session() && leader().isPresent())) {
             return false;
         }
         LOG.info("Following the leader {}", offer.leader().name());
-        channel = new Channel<>(offer.session(), Heartbeats.WORKER_MILLIS);
+        channel = new Channel<>(offer.session());
         leader = offer.leader();
         heardMillis = environment.nowMillis();
+        members.found();
         return true;
     }
 
-    List<Order> receive(Frame<Order> frame) {
-        if (frame.session() != channel.session()) {
+    List<Order> receive(Packet.Orders orders) {
+        if (orders.frame().session() != channel.session()) {
             return List.of();
         }
+        pace = orders.pace();
         heardMillis = environment.nowMillis();
-        return channel.receive(frame, heardMillis);
+        return channel.receive(orders.frame(), heardMillis);
     }
 
     void send(Report report) {
         channel.send(report);
     }
 
-    void flush(Supplier<Vitals> vitals) {
-        long nowMillis = environment.nowMillis();
+    /** Sends what is due. The leader steers by the progress of attempts, so a coordinator keeps a brisk pace. */
+    void flush(boolean coordinating, Supplier<Vitals> vitals) {
         Optional<Peer> heard = leader();
-        if (heard.isPresent()) {
-            channel.flush(nowMillis, frame -> environment.send(heard.get(), new Packet.Reports(frame, vitals.get())));
-        } else if (nowMillis >= seekAtMillis) {
-            seekAtMillis = nowMillis + SEEK_MILLIS;
-            environment.send(
-                    members.get(Math.floorMod(turn++, members.size())),
-                    new Packet.Seek(self, channel.session(), false));
-        }
+        heard.ifPresent(to -> channel.flush(
+                environment.nowMillis(),
+                (coordinating ? Heartbeats.BRISK : pace).workerMillis(),
+                frame -> environment.send(to, new Packet.Reports(frame, vitals.get()))));
+        members.flush(channel.session(), heard.isPresent(), pace);
     }
 }

@@ -46,6 +46,14 @@ public final class Worker {
         return uplink.leader();
     }
 
+    public void receive(Packet.Referral referral) {
+        uplink.receive(referral);
+    }
+
+    public void receive(Packet.NameTaken refusal) {
+        uplink.receive(refusal);
+    }
+
     public void receive(Packet.Offer offer) {
         if (uplink.accept(offer)) {
             uplink.send(hello);
@@ -55,7 +63,7 @@ public final class Worker {
     }
 
     public void receive(Packet.Orders orders) {
-        uplink.receive(orders.frame()).forEach(this::obey);
+        uplink.receive(orders).forEach(this::obey);
     }
 
     /** Sends the new reports, or a heartbeat if one is due. */
@@ -67,7 +75,7 @@ public final class Worker {
                 uplink.send(new Report.Holding(runs));
             }
         }
-        uplink.flush(this::vitals);
+        uplink.flush(!attempts.isEmpty(), this::vitals);
     }
 
     private void obey(Order order) {

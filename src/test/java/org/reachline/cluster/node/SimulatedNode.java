@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.reachline.cluster.protocol.Environment;
@@ -34,6 +35,11 @@ final class SimulatedNode {
 
     Life life() {
         return life;
+    }
+
+    /** Returns the leader that its worker hears. */
+    Optional<Peer> leader() {
+        return life.roles.leader();
     }
 
     void crash() {
@@ -115,6 +121,7 @@ final class SimulatedNode {
 
         @Override
         public void send(Peer to, Packet packet) {
+            simulation.dialed.add(new Simulation.Link(SimulatedNode.this, simulation.node(to)));
             simulation.send(SimulatedNode.this, simulation.node(to), packet);
         }
 

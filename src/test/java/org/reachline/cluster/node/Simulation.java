@@ -35,12 +35,17 @@ final class Simulation {
     final List<SimulatedAttempt> attempts = new ArrayList<>();
     final List<SimulatedClient> clients = new ArrayList<>();
     final Set<Link> cuts = new HashSet<>();
+    /** The links that were opened, as opposed to those that were only answered on. */
+    final Set<Link> dialed = new HashSet<>();
+
+    final List<Peer> refusedInFavourOf = new ArrayList<>();
     private final Map<Peer, SimulatedNode> byPeer = new HashMap<>();
 
     /** The share of packets that is lost, and likewise of those that are repeated and those that are slow. */
     double unreliability;
 
     boolean fenced = true;
+    long packets;
 
     Simulation(long seed, int size, int threads, LedgerLimits limits) {
         this.limits = limits;
@@ -61,9 +66,14 @@ final class Simulation {
     }
 
     void addNode(int threads) {
-        SimulatedNode node = new SimulatedNode(this, peer(nodes.size()), threads);
+        addNode(peer(nodes.size()), threads);
+    }
+
+    SimulatedNode addNode(Peer peer, int threads) {
+        SimulatedNode node = new SimulatedNode(this, peer, threads);
         nodes.add(node);
         byPeer.put(node.peer, node);
+        return node;
     }
 
     SimulatedNode node(Peer peer) {
@@ -82,7 +92,10 @@ final class Simulation {
     void send(SimulatedNode from, SimulatedNode to, Packet packet) {
         if (packet instanceof Packet.Orders orders) {
             fence.sending(orders.frame());
+        } else if (packet instanceof Packet.NameTaken(Peer holder)) {
+            refusedInFavourOf.add(holder);
         }
+        packets++;
         if (isCut(from, to) || time.chance(unreliability)) {
             return;
         }
@@ -91,7 +104,7 @@ final class Simulation {
             // A sound link keeps packets in order, as the real transport does.
             time.after(
                     time.chance(2 * unreliability) ? time.random.nextInt(2_000) : LATENCY_MILLIS,
-                    () -> deliver(to.life(), Cbor.read(bytes, Packet.class)));
+                    () -> deliver(from, to.life(), Cbor.read(bytes, Packet.class)));
         }
     }
 
@@ -109,12 +122,12 @@ final class Simulation {
         }
     }
 
-    private void deliver(SimulatedNode.Life to, Packet packet) {
+    private void deliver(SimulatedNode from, SimulatedNode.Life to, Packet packet) {
         to.execute(() -> {
             if (packet instanceof Packet.Reports reports) {
                 fence.arriving(reports.frame());
             }
-            to.roles.receive(fenced ? packet : fence.disguise(packet));
+            to.roles.receive(fenced ? packet : fence.disguise(packet), answer -> send(to.node(), from, answer));
         });
     }
 

@@ -1,0 +1,8 @@
+package org.reachline.cluster.protocol;
+
+/** Where a packet came from. */
+@FunctionalInterface
+public interface Sender {
+    /** Sends a packet back the same way, which opens no link. It may be lost. */
+    void answer(Packet packet);
+}

@@ -1,0 +1,112 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.transport.Peer;
+
+/** How workers find the leader and stay with it. All times are simulated. */
+class SessionsTest {
+    @Test
+    void aThousandIdleNodesSendFewerThanTwoPacketsASecondEach() {
+        Simulation cluster = Simulation.settled(1_000);
+        cluster.time.pass(2_000);
+        cluster.packets = 0;
+
+        cluster.time.pass(10_000);
+
+        assertThat(cluster.packets).isLessThan(10 * 1_500);
+        assertThat(cluster.nodes).allMatch(node -> node.leader().isPresent());
+    }
+
+    @Test
+    void aThousandNodesFollowANewLeaderAtOnceOverTheLinksThatTheyHave() {
+        Simulation cluster = Simulation.settled(1_000);
+        cluster.time.pass(16_000);
+        Set<Simulation.Link> links = Set.copyOf(cluster.dialed);
+        Peer successor = cluster.members.getLast();
+        cluster.packets = 0;
+
+        cluster.catalog.elect(successor);
+        cluster.time.pass(500);
+
+        assertThat(cluster.nodes).allMatch(node -> node.leader().equals(Optional.of(successor)));
+        assertThat(cluster.dialed).isEqualTo(links);
+        assertThat(cluster.packets).isLessThan(8 * 1_000);
+    }
+
+    @Test
+    void nodesWithoutALeaderAskEverMoreSlowly() {
+        Simulation cluster = Simulation.settled(100);
+        cluster.members.forEach(member -> cluster.node(member).crash());
+        cluster.time.pass(15_000);
+        cluster.packets = 0;
+
+        cluster.time.pass(15_000);
+
+        assertThat(cluster.packets).isBetween(500L, 100 * 11L);
+    }
+
+    @Test
+    void aDeadNodeOfAThousandIsGivenUpWithinFiveSeconds() {
+        Simulation cluster = Simulation.settled(1_000);
+        cluster.nodes.getLast().crash();
+
+        cluster.time.pass(5_000);
+
+        assertThat(inSession(cluster)).hasSize(999);
+    }
+
+    @Test
+    void aLeaderThatStoodStillGivesNobodyUp() {
+        Simulation cluster = Simulation.settled(300);
+        cluster.node(cluster.catalog.leader()).pause(1_900);
+
+        for (int step = 0; step < 10; step++) {
+            cluster.time.pass(2_000);
+            assertThat(inSession(cluster)).hasSize(300);
+        }
+    }
+
+    @Test
+    void aSecondNodeOfOneNameIsRefusedUntilTheFirstHasStopped() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode first = cluster.nodes.getLast();
+        SimulatedNode second = cluster.addNode(new Peer(first.peer.name(), "elsewhere", 1, "elsewhere"), 1);
+
+        for (int step = 0; step < 300; step++) {
+            cluster.time.pass(100);
+            assertThat(first.leader()).isPresent();
+            assertThat(second.leader()).isEmpty();
+        }
+        assertThat(cluster.refusedInFavourOf).containsOnly(first.peer);
+
+        first.crash();
+        cluster.time.pass(6_000);
+        assertThat(inSession(cluster)).contains(second.peer).doesNotContain(first.peer);
+    }
+
+    @Test
+    void aNodeThatRestartsAtItsAddressIsBackAtOnce() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.nodes.getLast().restart();
+
+        cluster.time.pass(300);
+
+        assertThat(cluster.nodes.getLast().leader()).isPresent();
+        assertThat(cluster.refusedInFavourOf).isEmpty();
+    }
+
+    private static List<Peer> inSession(Simulation cluster) {
+        Roles roles = cluster.node(cluster.catalog.leader()).life().roles;
+        var status = roles.term().orElseThrow().leader().desk().status();
+        cluster.time.pass(50);
+        return status.getNow(null).nodes().stream()
+                .map(ClusterStatus.NodeStatus::peer)
+                .toList();
+    }
+}

@@ -87,7 +87,7 @@ public final class Coordinator extends Actor {
     }
 
     private void startFrom(Manifest manifest) {
-        List<Order.Adoption> adoptions = manifest.adoptions(session.group());
+        List<Order.Adoption> adoptions = Keepers.adoptions(manifest, session.group());
         Shape shape = Shape.of(session.graph(manifest.encoding()));
         balancer = new Balancer(session, shape, manifest, options.spread() > 1, epoch + 1);
         ledger = null;

@@ -1,14 +1,7 @@
 package org.reachline.explore.coordinator;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.reachline.explore.group.Group;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
 import org.reachline.explore.message.StoredSegment;
 import org.reachline.graph.Tally;
 import org.reachline.transport.Peer;
@@ -53,30 +46,5 @@ record Manifest(
                 bytesSent,
                 ownerBits,
                 handedOver);
-    }
-
-    /**
-     * Gives each segment to a worker: on the first member that holds it if there is one, and else the least loaded of
-     * all.
-     */
-    List<Order.Adoption> adoptions(Group group) {
-        Map<Long, Integer> expanded =
-                unexpanded.stream().collect(Collectors.toMap(Note.Unexpanded::segment, Note.Unexpanded::from));
-        long[] loads = new long[group.workers()];
-        List<Order.Adoption> adoptions = new ArrayList<>();
-        for (StoredSegment segment : segments) {
-            List<Integer> near = segment.holders().stream()
-                    .map(group::workersOn)
-                    .filter(workers -> !workers.isEmpty())
-                    .findFirst()
-                    .orElse(List.of());
-            int keeper = (near.isEmpty() ? IntStream.range(0, loads.length).boxed() : near.stream())
-                    .min(Comparator.comparingLong(worker -> loads[worker]))
-                    .orElseThrow();
-            loads[keeper] += segment.count();
-            adoptions.add(
-                    new Order.Adoption(keeper, segment, expanded.getOrDefault(segment.number(), segment.count())));
-        }
-        return adoptions;
     }
 }

@@ -22,7 +22,9 @@ final class Waves {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long LINK_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+    // A wave costs the tree's inner nodes dozens of messages, and the slowest node sets the pace of its group.
+    private static final long LINK_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_LINK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int PAUSES_PER_RUN = 50;
 
     private final Session session;
@@ -85,10 +87,11 @@ final class Waves {
 
     /** Runs an action after a pause that is small against the time that the attempt has taken. */
     void afterPause(Runnable action) {
-        long leastNanos = MIN_PAUSE_NANOS
-                + LINK_PAUSE_NANOS * Math.min(span, session.group().nodes());
+        long leastNanos = Math.min(
+                MAX_LINK_PAUSE_NANOS,
+                LINK_PAUSE_NANOS * Math.min(span, session.group().nodes()));
         later = action;
-        dueNanos = now() + Math.min(MAX_PAUSE_NANOS, Math.max(leastNanos, (now() - startNanos) / PAUSES_PER_RUN));
+        dueNanos = now() + Math.max(leastNanos, Math.min(MAX_PAUSE_NANOS, (now() - startNanos) / PAUSES_PER_RUN));
     }
 
     /** Runs an action after the shortest pause, while the workers stand still. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,8 @@ final class SegmentFiles {
     private static final int MAX_WRITES = 4;
     private static final int MAX_SECURING = 4;
     private static final int MAX_SPARE_ARRAYS = 2;
+    // A segment's writer holds all of its segments, and about three other nodes share the copies.
+    private static final int SOURCE_TURNS = 4;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Session session;
@@ -104,13 +107,19 @@ final class SegmentFiles {
         }
     }
 
+    /** Holders that were up come first, and take turns, so that a run that moves is not read from one node alone. */
+    private List<Peer> sourcesOf(KeptSegment segment) {
+        List<Peer> sources = new ArrayList<>(session.group().peers(segment.holders));
+        Collections.rotate(sources, segment.number % SOURCE_TURNS == 0 ? 0 : 1);
+        sources.sort(Comparator.comparing(peer -> !session.group().wasUp(peer.name())));
+        return sources;
+    }
+
     private CompletableFuture<byte[]> read(KeptSegment segment) {
-        return session.files()
-                .read(segment.fileName(), session.group().peers(segment.holders))
-                .thenApply(bytes -> {
-                    checkState(Checksum.of(bytes) == segment.checksum, "%s holds other states", segment.fileName());
-                    return bytes;
-                });
+        return session.files().read(segment.fileName(), sourcesOf(segment)).thenApply(bytes -> {
+            checkState(Checksum.of(bytes) == segment.checksum, "%s holds other states", segment.fileName());
+            return bytes;
+        });
     }
 
     /** Queues a sealed segment to be made durable. */

@@ -3,7 +3,7 @@ package org.reachline.explore.message;
 /**
  * The counters of a subtree. All but {@code frontier} and {@code bytesSent} start at 0 with each layout.
  *
- * @param sent states sent to other workers
+ * @param sent states sent to other workers, or waiting to leave
  * @param received states from other workers that have been through the visited set
  * @param visited states in the visited sets
  * @param frontier logged states that are not expanded

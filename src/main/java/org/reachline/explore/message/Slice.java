@@ -11,6 +11,11 @@ public record Slice(long segment, int from, int to) {
     /** The parents of states that are already in a log. */
     public static final Slice RESTORED = new Slice(-2, 0, 0);
 
+    /** Whether another slice starts where this one ends. */
+    public boolean leadsTo(Slice next) {
+        return segment == next.segment && to == next.from;
+    }
+
     /** Returns a segment's number, which is unique among the attempts that continue each other. */
     public static long segmentOf(int generation, int worker, int sequence) {
         return (long) generation << 48 | (long) worker << 32 | sequence;

@@ -26,8 +26,7 @@ import org.reachline.explore.table.Shape;
  * an empty one once half a window is owed.
  */
 final class Exchange implements AutoCloseable {
-    // A message costs far more than a state, so part-filled bundles wait this long for each node that they go to.
-    private static final long LINGER_NANOS_PER_LINK = 200_000;
+
     private static final int MIN_WINDOW_BATCHES = 8;
 
     private final Session session;
@@ -37,14 +36,13 @@ final class Exchange implements AutoCloseable {
     private final BiConsumer<Integer, Message> network;
     private final boolean wide;
     private final long windowStates;
-    private final long lingerNanos;
+    private final Cadence cadence;
     private final long[] sent;
     private final long[] credited;
     private final long[] received;
     private final long[] repaid;
     private final Map<Integer, List<Batch>> outgoing = new LinkedHashMap<>();
     private final Deque<Batch> incoming = new ArrayDeque<>();
-    private long flushedNanos;
 
     Exchange(Session session, int self, Shape shape, Layout layout, BiConsumer<Integer, Message> network) {
         this.session = session;
@@ -56,19 +54,18 @@ final class Exchange implements AutoCloseable {
         Limits limits = session.environment().limits();
         int windowWords = Math.max(MIN_WINDOW_BATCHES * limits.batchWords(), limits.windowWords() / layout.owners());
         windowStates = Math.max(2, windowWords / shape.words());
-        long links = IntStream.range(0, layout.owners())
+        int links = (int) IntStream.range(0, layout.owners())
                 .filter(owner -> owner != self)
                 .map(owner -> session.group().nextHop(self, owner))
                 .distinct()
                 .filter(hop -> !session.isLocal(hop))
                 .count();
-        lingerNanos = links * LINGER_NANOS_PER_LINK;
+        cadence = new Cadence(links, session.environment().nanoTime());
         int workers = session.group().workers();
         sent = new long[workers];
         credited = new long[workers];
         received = new long[workers];
         repaid = new long[workers];
-        flushedNanos = session.environment().nanoTime() - lingerNanos;
     }
 
     long sent() {
@@ -145,8 +142,8 @@ final class Exchange implements AutoCloseable {
     }
 
     /** Returns the nanoseconds until bundles may leave again: 0 if they may now. */
-    long lingerLeft(long nowNanos) {
-        return Math.max(0, flushedNanos + lingerNanos - nowNanos);
+    long waitNanos(long nowNanos, boolean busy) {
+        return cadence.waitNanos(nowNanos, busy);
     }
 
     /** Sends everything queued. */
@@ -154,7 +151,7 @@ final class Exchange implements AutoCloseable {
         if (!outgoing.isEmpty()) {
             outgoing.forEach((hop, batches) -> network.accept(hop, new Message.Bundle(epoch, batches)));
             outgoing.clear();
-            flushedNanos = nowNanos;
+            cadence.sent(nowNanos);
         }
     }
 

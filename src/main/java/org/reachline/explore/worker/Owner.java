@@ -1,6 +1,7 @@
 package org.reachline.explore.worker;
 
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.log.Cursor;
 import org.reachline.explore.log.StateLog;
@@ -20,11 +21,9 @@ import org.reachline.graph.StateBuffer;
  */
 final class Owner implements AutoCloseable {
     private static final int CHUNK_STATES = 512;
-    private static final int SLICE_CHUNKS = 64;
-
-    // A slice makes a batch for each owner, so a frontier that would make tiny ones is left to grow for a while.
-    private static final int WORTHWHILE_STATES_PER_OWNER = 128;
-    private static final long GROWING_NANOS_PER_OWNER = 80_000;
+    private static final int CHUNKS_PER_TURN = 64;
+    // Rebuilding a counterexample expands a slice of parents again for each of its steps.
+    private static final int MAX_PARENTS = 1 << 16;
 
     private final Session session;
     private final int self;
@@ -36,8 +35,11 @@ final class Owner implements AutoCloseable {
     private final Exchange exchange;
     private final VisitedSet visited;
     private final StateBuffer buffer = new StateBuffer();
-    private final long growingNanos;
-    private long slicedNanos;
+
+    /** The states that have been read since the sorter was last emptied. */
+    private @Nullable Slice sorted;
+
+    private boolean restoring;
     private long busyNanos;
 
     Owner(Session session, int self, Search search, Order.Arrange order, BiConsumer<Integer, Message> network) {
@@ -51,8 +53,7 @@ final class Owner implements AutoCloseable {
         exchange = new Exchange(session, self, search.shape(), layout, network);
         visited = new VisitedSet(
                 search.shape(), session.environment().memory(), (long) (order.states() * layout.shareOf(self)));
-        growingNanos = session.group().nodes() == 1 ? 0 : GROWING_NANOS_PER_OWNER * (layout.owners() - 1);
-        slicedNanos = session.environment().nanoTime() - growingNanos;
+
         search.log().rewind();
     }
 
@@ -67,7 +68,7 @@ final class Owner implements AutoCloseable {
     Counts counts(long bytesSent) {
         StateLog log = search.log();
         return new Counts(
-                exchange.sent(),
+                exchange.sent() + sorter.states(),
                 exchange.received(),
                 visited.size(),
                 log.frontier().remaining(),
@@ -82,23 +83,20 @@ final class Owner implements AutoCloseable {
         return new Note.Load(self, visited.size(), busyNanos, search.log().sample(sampleStates));
     }
 
-    /** Takes in the waiting batches, sends one slice, and returns the nanoseconds that it may then rest. */
+    /** Takes in the waiting batches, works on some logged states, and returns the nanoseconds that it may then rest. */
     long advance(Order.Phase phase) {
         long startNanos = session.environment().nanoTime();
         takeInBatches();
-        long lingerNanos = exchange.lingerLeft(startNanos);
-        long growNanos = slicedNanos + growingNanos - startNanos;
-        boolean sent = phase != Order.Phase.HOLD && sendSlice(phase, growNanos > 0);
-        slicedNanos = sent ? startNanos : slicedNanos;
-        if (lingerNanos == 0) {
+        boolean busy = phase != Order.Phase.HOLD && readLog(phase == Order.Phase.RESTORE);
+        long waitNanos = exchange.waitNanos(startNanos, busy);
+        if (waitNanos == 0) {
+            makeBatches();
             exchange.flush(startNanos);
         }
         if (phase == Order.Phase.EXPLORE) {
             busyNanos += session.environment().nanoTime() - startNanos;
         }
-        return sent
-                ? 0
-                : Math.min(lingerNanos > 0 ? lingerNanos : Long.MAX_VALUE, growNanos > 0 ? growNanos : Long.MAX_VALUE);
+        return busy ? 0 : waitNanos > 0 ? waitNanos : Long.MAX_VALUE;
     }
 
     private void takeInBatches() {
@@ -117,36 +115,46 @@ final class Owner implements AutoCloseable {
         }
     }
 
-    /** Sends the next slice's states, or their successors.  */
-    private boolean sendSlice(Order.Phase phase, boolean mayGrow) {
-        boolean restoring = phase == Order.Phase.RESTORE;
-        Cursor cursor = restoring ? search.log().unrestored() : search.log().frontier();
+    /** Sorts the next logged states, or their successors, and returns whether it could. */
+    private boolean readLog(boolean restore) {
+        Cursor cursor = restore ? search.log().unrestored() : search.log().frontier();
         Cursor.Loaded next = cursor.peek();
-        if (next == null
-                || search.log().congested()
-                || !exchange.hasCredit()
-                || (mayGrow
-                        && cursor.remaining()
-                                < Math.min(
-                                        SLICE_CHUNKS * CHUNK_STATES, WORTHWHILE_STATES_PER_OWNER * layout.owners()))) {
+        if (next == null || search.log().congested() || !exchange.hasCredit()) {
             return false;
         }
         Slice slice = next.slice();
+        if (sorted != null && (restore != restoring || !sorted.leadsTo(slice))) {
+            makeBatches();
+        }
+        restoring = restore;
         long[] states = next.content().states();
+        int first = sorted == null ? slice.from() : sorted.from();
         int done = slice.from();
-        for (int chunk = 0; chunk < SLICE_CHUNKS && done < slice.to() && sorter.fullestWords() < batchWords; chunk++) {
+        boolean full = false;
+        for (int chunk = 0; chunk < CHUNKS_PER_TURN && done < slice.to() && !full; chunk++) {
             int end = Math.min(slice.to(), done + Math.min(CHUNK_STATES, batchWords));
             done = restoring ? restore(states, done, end) : expand(states, new Slice(slice.segment(), done, end));
+            full = sorter.fullestWords() >= batchWords || done - first >= MAX_PARENTS;
         }
         cursor.advanceTo(done);
-        Slice parents = restoring ? Slice.RESTORED : new Slice(slice.segment(), slice.from(), done);
+        sorted = new Slice(slice.segment(), first, done);
+        if (full) {
+            makeBatches();
+        }
+        return true;
+    }
+
+    private void makeBatches() {
+        if (sorted == null) {
+            return;
+        }
         for (int owner = 0; owner < layout.owners(); owner++) {
             int count = sorter.take(owner);
             if (count > 0) {
-                exchange.send(owner, sorter.statesOf(owner), count, parents);
+                exchange.send(owner, sorter.statesOf(owner), count, restoring ? Slice.RESTORED : sorted);
             }
         }
-        return true;
+        sorted = null;
     }
 
     private int restore(long[] states, int from, int to) {

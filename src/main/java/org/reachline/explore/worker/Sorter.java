@@ -1,6 +1,7 @@
 package org.reachline.explore.worker;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.reachline.explore.group.Ownership;
 import org.reachline.explore.message.Layout;
 import org.reachline.explore.table.Shape;
@@ -44,6 +45,11 @@ final class Sorter {
             fullest = Math.max(fullest, length);
         }
         return fullest;
+    }
+
+    /** Returns the states in all buffers. */
+    long states() {
+        return IntStream.of(lengths).asLongStream().sum() / words;
     }
 
     long[] statesOf(int owner) {

@@ -61,6 +61,11 @@ public final class Planner implements AutoCloseable {
         return mayShareResults(options) ? results.outcome(task).map(Answer::reusing) : Optional.empty();
     }
 
+    /** Returns a hash that similar tasks share. */
+    public static long shapeOf(byte[] task) {
+        return TaskShape.of(CanonicalTask.decode(task));
+    }
+
     /** Returns what happened to the latest similar task that took a while. May block. */
     public Optional<Forecast> forecast(byte[] task) {
         return results.forecast(CanonicalTask.decode(task));

@@ -49,12 +49,19 @@ final class ClusterRunner implements TaskRunner {
                 planner.stored(task, options)
                         .ifPresentOrElse(
                                 run.answer::complete,
-                                () -> run.ask(TaskSpec.of(task, options, scope, expectedStates(task, options))));
+                                () -> run.ask(TaskSpec.of(
+                                        task, options, scope, expectedStates(task, options), shapeOf(task, options))));
             } catch (RuntimeException | Error failure) {
                 run.answer.completeExceptionally(failure);
             }
         });
         return run;
+    }
+
+    /** What composes explores little, so the options are part of the shape. */
+    private static long shapeOf(byte[] task, CheckOptions options) {
+        return Planner.shapeOf(task)
+                + (options.reuse() ? options.method().name().hashCode() : 0);
     }
 
     private long expectedStates(byte[] task, CheckOptions options) {

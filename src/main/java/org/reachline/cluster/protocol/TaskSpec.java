@@ -11,10 +11,11 @@ import org.reachline.task.CheckOptions;
  *
  * @param run names the work over all its attempts; requests for the same run share one answer
  * @param expectedStates how many states it will probably have to explore, or 0 if unknown
+ * @param shape is the same for tasks that are likely to explore about as many states
  */
-public record TaskSpec(String run, Packed task, CheckOptions options, long expectedStates) {
+public record TaskSpec(String run, Packed task, CheckOptions options, long expectedStates, long shape) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
-    public static TaskSpec of(byte[] task, CheckOptions options, String scope, long expectedStates) {
+    public static TaskSpec of(byte[] task, CheckOptions options, String scope, long expectedStates, long shape) {
         String run = Hashing.sha256()
                 .newHasher()
                 .putInt(task.length)
@@ -23,6 +24,6 @@ public record TaskSpec(String run, Packed task, CheckOptions options, long expec
                 .putString(scope, UTF_8)
                 .hash()
                 .toString();
-        return new TaskSpec(run, Packed.of(task), options, expectedStates);
+        return new TaskSpec(run, Packed.of(task), options, expectedStates, shape);
     }
 }

@@ -43,7 +43,9 @@ final class Attempt {
 
     /** Guesses how many states are still to come, or returns 0. */
     long remainingStates() {
-        return Math.max(run.spec.expectedStates() - progress.states(), outlook.remainingStates(progress));
+        long expected = run.expectedStates() - progress.states();
+        // Similar tasks differ a little, so near its end the frontier tells more.
+        return expected > progress.states() / 4 ? expected : outlook.remainingStates(progress);
     }
 
     boolean trial() {

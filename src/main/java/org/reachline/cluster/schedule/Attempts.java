@@ -67,7 +67,8 @@ final class Attempts {
         Run run = claim.run();
         Attempt attempt = seat(run, ++lastNumber, claim.job(), seats, trial);
         List<Assignment.Member> members = seats.stream().map(Seat::member).toList();
-        List<Peer> spares = fleet.spares(seats, usable, Long.hashCode(attempt.number));
+        // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
+        List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.setbacks.turn());
         AttemptSpec spec =
                 new AttemptSpec(claim.job().id(), run.spec, attempt.number, members, spares, run.setbacks.any());
         attempt.coordinator().send(new Order.Start(spec, checkpoints.entries(run.name())));

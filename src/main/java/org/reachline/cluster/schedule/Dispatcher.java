@@ -1,8 +1,10 @@
 package org.reachline.cluster.schedule;
 
+import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * Gives free cores to the queue, in its order, and sizes each group.
@@ -25,14 +27,26 @@ final class Dispatcher {
     /** How long a run that needs most of the cluster gives way to other jobs. */
     private static final long GIVE_WAY_MILLIS = 600_000;
 
+    /** What the usable nodes offer, in use or not. */
+    private record Capacity(int nodes, int cores, long smallestBytes) {
+        static Capacity of(List<Host> hosts) {
+            return new Capacity(
+                    hosts.size(),
+                    hosts.stream().mapToInt(Host::cores).sum(),
+                    hosts.stream().mapToLong(Host::memoryBytes).min().orElseThrow());
+        }
+    }
+
     private final Fleet fleet;
     private final Waiting waiting;
     private final Attempts attempts;
+    private final Arrivals arrivals;
     private double outstandingStates;
     private OptionalLong blockedSinceMillis = OptionalLong.empty();
     private OptionalLong backlogSinceMillis = OptionalLong.empty();
 
-    Dispatcher(Fleet fleet, Waiting waiting, Attempts attempts) {
+    Dispatcher(Fleet fleet, Waiting waiting, Attempts attempts, Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.fleet = fleet;
         this.waiting = waiting;
         this.attempts = attempts;
@@ -56,6 +70,7 @@ final class Dispatcher {
 
     void dispatch(List<Host> usable, long nowMillis) {
         FairQueue queue = waiting.queue();
+        Supplier<Capacity> capacity = Suppliers.memoize(() -> Capacity.of(usable));
         while (!queue.isEmpty() && !usable.isEmpty()) {
             FairQueue.Claim claim = queue.first();
             Run run = claim.run();
@@ -63,7 +78,8 @@ final class Dispatcher {
                 waiting.pause(run, nowMillis + PATIENCE_MILLIS);
                 continue;
             }
-            List<Seat> seats = place(run, Placement.preferredBy(run, usable), nowMillis);
+            List<Seat> seats =
+                    run.spread() > 0 ? spread(run, usable, nowMillis) : place(run, usable, capacity.get(), nowMillis);
             if (seats.isEmpty()) {
                 blockedSinceMillis = OptionalLong.of(blockedSinceMillis.orElse(nowMillis));
                 backlogSinceMillis = OptionalLong.of(backlogSinceMillis.orElse(nowMillis));
@@ -87,24 +103,22 @@ final class Dispatcher {
                 && nowMillis - run.queuedMillis < GIVE_WAY_MILLIS;
     }
 
-    private List<Seat> place(Run run, List<Host> hosts, long nowMillis) {
+    /** A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last. */
+    private List<Seat> spread(Run run, List<Host> usable, long nowMillis) {
+        int plainNodes = fleet.offCatalog(fleet.withDisk()).size();
+        int nodes = Math.min(
+                run.spread(),
+                run.setbacks.any() && plainNodes > 0 ? plainNodes : fleet.all().size());
+        List<Host> candidates = nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis);
+        return Placement.onExactly(Placement.preferredBy(run, candidates), nodes, run.setbacks.wholeNodes() > 0);
+    }
+
+    private List<Seat> place(Run run, List<Host> usable, Capacity capacity, long nowMillis) {
+        List<Host> hosts = Placement.preferredBy(run, usable);
         int wholeNodes = run.setbacks.wholeNodes();
-        if (run.spread() > 0) {
-            int nodes = Math.min(
-                    run.spread(),
-                    run.setbacks.any() ? fleet.withDisk().size() : fleet.all().size());
-            // A large group saturates a small node, which would cost a catalog member its heartbeats.
-            List<Host> plain = fleet.offCatalog(hosts);
-            List<Host> candidates = plain.size() >= nodes ? plain : fleet.responsive(nowMillis);
-            return Placement.onExactly(Placement.preferredBy(run, candidates), nodes, wholeNodes > 0);
-        }
-        if (hosts.stream().noneMatch(host -> host.freeCores() > 0)) {
-            return List.of();
-        }
-        int totalCores = hosts.stream().mapToInt(Host::cores).sum();
-        int mostCores = run.composeOnly() ? 1 : Math.min(totalCores, run.setbacks.mostCores(nowMillis));
-        int leastNodes = Math.min(nodesForMemory(run, hosts), mostCores);
-        int wanted = Math.clamp(wantedCores(run, totalCores), leastNodes, mostCores);
+        int mostCores = run.composeOnly() ? 1 : Math.min(capacity.cores(), run.setbacks.mostCores(nowMillis));
+        int leastNodes = Math.min(nodesForMemory(run, capacity), mostCores);
+        int wanted = Math.clamp(wantedCores(run, capacity.cores(), nowMillis), leastNodes, mostCores);
         List<Seat> seats = wholeNodes > 0
                 ? Placement.onWholeNodes(hosts, wanted, Math.min(wholeNodes, fleet.largestGroup()))
                 : Placement.onFreeCores(hosts, wanted, leastNodes);
@@ -113,7 +127,7 @@ final class Dispatcher {
         return found >= wanted * Math.pow(0.5, (double) halvings) ? seats : List.of();
     }
 
-    private int wantedCores(Run run, int totalCores) {
+    private int wantedCores(Run run, int totalCores, long nowMillis) {
         if (run.promisedCores > 0) {
             return run.promisedCores;
         }
@@ -121,17 +135,16 @@ final class Dispatcher {
         double useful = (double) run.size() / Run.STATES_FOR_ONE_CORE;
         int leftByOthers = Math.max(totalCores / CONTENDED_FRACTION, totalCores - (waiting.size() - 1));
         int cores = (int) Math.min(useful, Math.min(share, leftByOthers));
-        return cores < SMALLEST_GROUP ? 1 : cores;
+        return cores < SMALLEST_GROUP || arrivals.rush(nowMillis) ? 1 : cores;
     }
 
     /** The size is only a guess, so it claims at most a quarter of the nodes; running out of memory claims the rest. */
-    private static int nodesForMemory(Run run, List<Host> hosts) {
-        long smallestBytes = hosts.stream().mapToLong(Host::memoryBytes).min().orElseThrow();
+    private static int nodesForMemory(Run run, Capacity capacity) {
         return Math.clamp(
                 Math.ceilDiv(
                         Math.max(run.spec.expectedStates(), run.seenStates),
-                        Math.max(1, smallestBytes / BYTES_PER_STATE)),
+                        Math.max(1, capacity.smallestBytes() / BYTES_PER_STATE)),
                 1,
-                Math.ceilDiv(hosts.size(), CONTENDED_FRACTION));
+                Math.ceilDiv(capacity.nodes(), CONTENDED_FRACTION));
     }
 }

@@ -12,11 +12,20 @@ import org.reachline.task.Progress;
 final class Growth {
     private static final long FIRST_MOVE_MILLIS = 300;
 
-    /** The least age of an attempt that has been moved before, or that composition may still overtake. */
+    /** The least age of an attempt that has been moved before, that composition may still overtake, or in a rush. */
     private static final long LATER_MOVE_MILLIS = 3_000;
 
     /** A move must promise to end this many times sooner. */
     private static final double MARGIN = 1.25;
+
+    /** A group of n cores explores about as fast as this power of n would, each on its own. */
+    private static final double SCALING = 0.75;
+
+    /** A core explores this many states in the time that a checkpoint takes to be saved and opened elsewhere. */
+    private static final long HANDOVER_STATES = 2_000_000;
+
+    /** The nodes that hold a checkpoint serve it this many times as fast as they explored it. */
+    private static final int SERVING_SPEED = 20;
 
     private static final int SMALLEST_GROUP = 4;
     private static final long LEAST_FRONTIER = 2_000;
@@ -29,9 +38,11 @@ final class Growth {
     private static final long JOINING_MILLIS = 500;
 
     private final Attempts attempts;
+    private final Arrivals arrivals;
     private long holdUntilMillis = Long.MIN_VALUE;
 
-    Growth(Attempts attempts) {
+    Growth(Attempts attempts, Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.attempts = attempts;
     }
 
@@ -70,17 +81,18 @@ final class Growth {
 
     private void move(Attempt attempt, int cores, long nowMillis) {
         attempt.run.promisedCores = cores;
-        if (attempt.progress.states() <= cores * REDONE_STATES_PER_CORE) {
+        if (startsOver(attempt, cores)) {
             attempts.requeue(attempt);
         } else {
             attempt.suspend(nowMillis);
         }
     }
 
-    private static boolean ripe(Attempt attempt, long nowMillis) {
+    private boolean ripe(Attempt attempt, long nowMillis) {
         CheckOptions options = attempt.run.spec.options();
         boolean onlyExplores = !options.reuse() || options.method() == CheckOptions.Method.EXPLORE;
-        long leastAgeMillis = attempt.cores == 1 && onlyExplores ? FIRST_MOVE_MILLIS : LATER_MOVE_MILLIS;
+        long leastAgeMillis =
+                attempt.cores == 1 && onlyExplores && !arrivals.rush(nowMillis) ? FIRST_MOVE_MILLIS : LATER_MOVE_MILLIS;
         return !attempt.suspended()
                 && attempt.run.confirmed
                 && attempt.run.spread() == 0
@@ -96,7 +108,17 @@ final class Growth {
     /** A new group takes about as long to read the stored states as to explore them, so much must be left to gain. */
     private static boolean pays(Attempt attempt, int cores) {
         double remaining = (double) attempt.remainingStates();
-        return remaining / attempt.cores > MARGIN * (attempt.progress.states() + remaining) / cores;
+        double stored = (double) attempt.progress.states();
+        double handover = startsOver(attempt, cores) ? 0 : HANDOVER_STATES + stored / SERVING_SPEED / attempt.cores;
+        return remaining / speed(attempt.cores) > MARGIN * (handover + (stored + remaining) / speed(cores));
+    }
+
+    private static boolean startsOver(Attempt attempt, int cores) {
+        return attempt.progress.states() <= cores * REDONE_STATES_PER_CORE;
+    }
+
+    private static double speed(int cores) {
+        return Math.pow(cores, SCALING);
     }
 
     /** A narrow graph cannot keep many cores busy, but one whose frontier is much of its states is still widening. */

@@ -20,6 +20,15 @@ final class Placement {
 
     /** Takes up to this many free cores, on at least {@code leastNodes} nodes and otherwise on as few as possible. */
     static List<Seat> onFreeCores(List<Host> hosts, int cores, int leastNodes) {
+        if (cores == 1 && leastNodes == 1) {
+            // Nearly every task comes this way, so it is spared the sorting.
+            return hosts.stream()
+                    .filter(host -> host.freeCores() > 0)
+                    .min(MOST_FREE_FIRST)
+                    .map(host -> new Seat(host, 1))
+                    .stream()
+                    .toList();
+        }
         List<Seat> seats = new ArrayList<>();
         int missing = cores;
         for (Host host : hosts.stream()

@@ -3,6 +3,7 @@ package org.reachline.cluster.schedule;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.CheckpointLedger;
@@ -30,6 +31,9 @@ final class Run {
 
     /** The most states that an ended attempt had stored. */
     long seenStates;
+
+    /** What is known of similar tasks, if any has started. */
+    Optional<Sizes.Estimate> similar = Optional.empty();
 
     /** The cores that were set aside for its next attempt, or 0. */
     int promisedCores;
@@ -67,9 +71,26 @@ final class Run {
         return spec.run();
     }
 
-    /** Guesses the number of its states. It changes only when an attempt ends. */
+    /** Guesses the number of its states. */
     long size() {
-        return Math.max(spec.expectedStates(), 2 * seenStates);
+        long guess = spec.expectedStates() > 0
+                ? spec.expectedStates()
+                : similar.map(Sizes.Estimate::states).orElse(0L);
+        return Math.max(guess, 2 * seenStates);
+    }
+
+    /** Returns the states of a similar task that has ended, or 0. */
+    long expectedStates() {
+        return spec.expectedStates() > 0
+                ? spec.expectedStates()
+                : similar.filter(Sizes.Estimate::settled)
+                        .map(Sizes.Estimate::states)
+                        .orElse(0L);
+    }
+
+    /** Whether nothing tells of its size, so that it may be the largest of all. */
+    boolean novel() {
+        return similar.isEmpty() && size() == 0;
     }
 
     /** Returns the exact number of nodes that the user asked for, or 0. */

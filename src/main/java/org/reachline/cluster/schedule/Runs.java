@@ -14,6 +14,7 @@ final class Runs {
     private final CheckpointLedger checkpoints;
     private final Waiting waiting;
     private final Map<String, Run> byName = new LinkedHashMap<>();
+    private final Sizes sizes = new Sizes();
     private long nextSequence;
 
     Runs(CheckpointLedger checkpoints, Waiting waiting) {
@@ -34,6 +35,7 @@ final class Runs {
         Run run = byName.computeIfAbsent(spec.run(), _ -> {
             Run created = new Run(spec, nextSequence++);
             created.queuedMillis = nowMillis;
+            created.similar = sizes.of(spec);
             checkpoints.newest(spec.run()).ifPresent(created::inherit);
             waiting.add(created);
             return created;
@@ -41,6 +43,20 @@ final class Runs {
         waiting.change(run, () -> run.waiters.add(job));
         job.awaited.add(run);
         return run;
+    }
+
+    /** Learns from the attempts under way, and moves the runs whose size now looks different. */
+    void estimate() {
+        for (Run run : all()) {
+            if (run.attempt != null) {
+                sizes.underWay(run.spec, run.attempt.progress.states());
+            }
+            Optional<Sizes.Estimate> latest = sizes.of(run.spec);
+            if (latest.isPresent()
+                    && run.similar.filter(latest.get()::resembles).isEmpty()) {
+                waiting.change(run, () -> run.similar = latest);
+            }
+        }
     }
 
     void confirm(Run run) {
@@ -57,6 +73,9 @@ final class Runs {
     /** Gives the last word to every waiter. One of them, the payer if it still waits, is credited with the work. */
     void finish(Run run, Job payer, TaskEnding ending) {
         remove(run);
+        if (ending instanceof TaskEnding.Answered answered) {
+            sizes.answered(run.spec, answered.states());
+        }
         Job credited =
                 run.waiters.contains(payer) ? payer : run.waiters.iterator().next();
         for (Job job : run.waiters) {

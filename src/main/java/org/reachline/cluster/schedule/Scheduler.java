@@ -25,6 +25,7 @@ public final class Scheduler {
     private final Fleet fleet;
     private final Drivers drivers;
     private final Waiting waiting = new Waiting();
+    private final Arrivals arrivals = new Arrivals();
     private final Runs runs;
     private final Attempts attempts;
     private final Dispatcher dispatcher;
@@ -45,9 +46,9 @@ public final class Scheduler {
         drivers = new Drivers(lead.jobs());
         runs = new Runs(lead.checkpoints(), waiting);
         attempts = new Attempts(lead, fleet, runs, waiting);
-        dispatcher = new Dispatcher(fleet, waiting, attempts);
+        dispatcher = new Dispatcher(fleet, waiting, attempts, arrivals);
         trials = new Trials(waiting, attempts);
-        growth = new Growth(attempts);
+        growth = new Growth(attempts, arrivals);
         preemption = new Preemption(attempts);
         takeover = new Takeover(now());
         lead.jobs()
@@ -67,6 +68,7 @@ public final class Scheduler {
         boolean fresh =
                 !entry.ended().isDone() && drivers.find(entry.job().id()).isEmpty();
         if (fresh) {
+            arrivals.admitted(now());
             add(entry);
         }
         return fresh;
@@ -113,6 +115,7 @@ public final class Scheduler {
             takingOver = false;
         }
         fleet.setCatalog(lead.catalogMembers().get());
+        runs.estimate();
         dispatcher.weigh(runs.all());
         trials.review(now());
         preemption.endOverdueSuspensions(now());

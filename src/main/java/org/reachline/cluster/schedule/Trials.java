@@ -87,6 +87,10 @@ final class Trials {
     }
 
     private static int largestGroup(Host host) {
-        return host.attempts.stream().mapToInt(attempt -> attempt.cores).max().orElse(0);
+        int largest = 0;
+        for (Attempt attempt : host.attempts) {
+            largest = Math.max(largest, attempt.cores);
+        }
+        return largest;
     }
 }

@@ -74,6 +74,30 @@ class SchedulingTest {
     }
 
     @Test
+    void theFirstRevisionsTellWhichTasksOfTheOthersToStartFirst() {
+        Simulation cluster = Simulation.settled(30);
+        List<SimulatedTask> largestLast = Stream.concat(tasks(0, 12, 5e6).stream(), tasks(12, 1, 6e7).stream())
+                .toList();
+        IntStream.range(0, 20).forEach(_ -> cluster.submit("ann", NO_REUSE, largestLast));
+        cluster.finish(HOUR_MILLIS);
+        long idealMillis = 20 * 120_000_000L / SimulatedAttempt.STATES_PER_CORE_MILLI / 29;
+        assertThat(cluster.clients).allMatch(client -> client.tookMillis() < 1.15 * idealMillis);
+        assertThat(attemptsAt(cluster, 12))
+                .allMatch(attempt -> attempt.spec.members().size() == 1);
+    }
+
+    @Test
+    void aWideSpreadWaitsForQuietNodesRatherThanTakeTheCatalogs() {
+        Simulation cluster = Simulation.settled(30);
+        cluster.nodes.getLast().pause(2_500);
+        cluster.time.pass(2_000);
+        cluster.submit("ann", spread(30 - cluster.members.size()), tasks(0, 1, 10));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts.getLast().spec.members())
+                .noneMatch(member -> cluster.members.contains(member.peer()));
+    }
+
+    @Test
     void identicalTasksUnderWayAreExploredOnceAndCreditedOnce() {
         Simulation cluster = Simulation.settled(3);
         IntStream.range(0, 5)

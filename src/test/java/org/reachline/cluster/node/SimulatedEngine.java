@@ -38,7 +38,8 @@ final class SimulatedEngine implements Engine {
                     Cbor.write(task),
                     job.options(),
                     job.options().reuse() ? "" : job.id(),
-                    task.forecast() ? task.states() : 0);
+                    task.forecast() ? task.states() : 0,
+                    task.id());
             CompletableFuture<Order.Reply> reply = requests.ask(spec, task.entered());
             if (task.entered()) {
                 replies.add(reply);

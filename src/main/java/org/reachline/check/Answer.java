@@ -26,9 +26,8 @@ public record Answer(Outcome outcome, Source source, List<ComponentUse> componen
                 .longValueExact();
     }
 
-    /** Returns the same counts and witnesses with another account of the work. */
-    public static Outcome withWork(Outcome outcome, Work work) {
-        return new Outcome(outcome.complete(), outcome.shares(), outcome.witnesses(), work);
+    public Answer withWork(Work work) {
+        return new Answer(outcome.withWork(work), source, components, changed);
     }
 
     /** Returns the answer of a run that did no work but take this outcome from another. */
@@ -37,6 +36,6 @@ public record Answer(Outcome outcome, Source source, List<ComponentUse> componen
                 .filter(share -> share.states().signum() > 0)
                 .count();
         Work work = new Work(0, 0, 0, entered, 0, 0);
-        return new Answer(withWork(outcome, work), Source.STORED, List.of());
+        return new Answer(outcome.withWork(work), Source.STORED, List.of());
     }
 }

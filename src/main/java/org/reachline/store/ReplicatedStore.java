@@ -1,6 +1,9 @@
 package org.reachline.store;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +23,7 @@ import org.reachline.transport.Transport;
  * One node's view of the cluster's store, and its share in holding it.
  *
  * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown.
- * A node keeps a copy of what it has read or written. A slow or dead holder costs a short wait, and is then passed over
+ * A node remembers what it has lately read or written. A slow or dead holder costs a short wait, and is then passed over
  * for a while.
  */
 public final class ReplicatedStore implements Store, AutoCloseable {
@@ -28,12 +31,18 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
     private static final int WRITE_ATTEMPTS = 2;
+    private static final long RECENT_BYTES = 16 << 20;
+    private static final int BYTES_PER_RECENT_ENTRY = 200;
     private static final int DISK_THREADS = 4;
     private static final int MAX_QUEUED_REQUESTS = 1024;
 
     private final Transport transport;
     private final FolderStore local;
     private final Homes homes;
+    private final Cache<ByteBuffer, byte[]> recent = CacheBuilder.newBuilder()
+            .maximumWeight(RECENT_BYTES)
+            .<ByteBuffer, byte[]>weigher((key, value) -> key.capacity() + value.length + BYTES_PER_RECENT_ENTRY)
+            .build();
 
     // Apart, so that reads do not queue behind syncs.
     private final ExecutorService readers = ThreadPools.refusing("store-read-", DISK_THREADS, MAX_QUEUED_REQUESTS);
@@ -54,7 +63,11 @@ public final class ReplicatedStore implements Store, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(byte[] key) {
-        return local.get(key).or(() -> fetch(key));
+        return Optional.ofNullable(recent.getIfPresent(ByteBuffer.wrap(key))).or(() -> {
+            Optional<byte[]> value = local.get(key).or(() -> fetch(key));
+            value.ifPresent(found -> recent.put(ByteBuffer.wrap(key), found));
+            return value;
+        });
     }
 
     @Override
@@ -66,9 +79,8 @@ public final class ReplicatedStore implements Store, AutoCloseable {
             }
             long ticket = ThreadLocalRandom.current().nextLong();
             if (writeToAll(choice.holders(), new StoreRequest.Stage(key, value, ticket))) {
-                if (writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket))
-                        && !choice.holders().contains(transport.self())) {
-                    keepCopy(key, value);
+                if (writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket))) {
+                    recent.put(ByteBuffer.wrap(key), value);
                 }
                 return;
             }
@@ -91,12 +103,10 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                             }
                         }))
                 .toArray(CompletableFuture<?>[]::new);
-        Optional<byte[]> value = CompletableFuture.allOf(replies)
+        return CompletableFuture.allOf(replies)
                 .thenApply(_ -> firstHit.getNow(Optional.empty()))
                 .applyToEither(firstHit, Function.identity())
                 .join();
-        value.ifPresent(found -> keepCopy(key, found));
-        return value;
     }
 
     private boolean writeToAll(List<Peer> holders, StoreRequest request) {
@@ -115,14 +125,6 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                     homes.suspect(holder);
                     return Optional.empty();
                 });
-    }
-
-    private void keepCopy(byte[] key, byte[] value) {
-        try {
-            writers.execute(() -> local.put(key, value));
-        } catch (RejectedExecutionException busyOrClosed) {
-            // The copy would only have saved a round trip.
-        }
     }
 
     private CompletableFuture<byte[]> serve(byte[] payload) {

@@ -6,4 +6,9 @@ import java.util.List;
  * The answer to a task: a share for each configuration and a witness for each reachable goal. A run that was told to
  * stop at its first deadlock or violation, and did, is not {@code complete}: it has that witness and no shares.
  */
-public record Outcome(boolean complete, List<Share> shares, List<Witness> witnesses, Work work) {}
+public record Outcome(boolean complete, List<Share> shares, List<Witness> witnesses, Work work) {
+    /** Returns the same counts and witnesses with another account of the work. */
+    public Outcome withWork(Work other) {
+        return new Outcome(complete, shares, witnesses, other);
+    }
+}

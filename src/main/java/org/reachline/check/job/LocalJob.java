@@ -34,8 +34,12 @@ public final class LocalJob implements Job {
         this.options = options;
     }
 
-    /** Reads the model on the calling thread, and starts on its tasks. */
+    /** Has the executor read the model and start on its tasks. */
     public void begin(TaskRunner runner, Executor executor) {
+        executor.execute(() -> drive(runner, executor));
+    }
+
+    private void drive(TaskRunner runner, Executor executor) {
         try {
             JobDriver started = JobDriver.start(label, model.get(), options, runner, executor);
             driver = started;

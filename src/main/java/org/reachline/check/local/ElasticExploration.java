@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
@@ -120,6 +119,6 @@ final class ElasticExploration implements Exploration {
     private static Outcome withoutResumption(Outcome answer) {
         Work work = answer.work();
         Work own = work.plus(new Work(work.resumedStates(), 0, 0, 0, -work.resumedStates(), 0));
-        return Answer.withWork(answer, own);
+        return answer.withWork(own);
     }
 }

@@ -8,16 +8,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.reachline.check.CanonicalTasks;
 import org.reachline.check.Job;
+import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
-import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.diagnostic.ModelException;
@@ -37,7 +37,7 @@ public final class LocalChecker implements AutoCloseable {
     private final LocalExplorer explorer;
     private final LocalRunner runner;
     private final TaskRunner sharedRuns;
-    private final ExecutorService drivers;
+    private final DriverThreads drivers;
     private final int maxOpenJobs;
     private final Queue<LocalJob> waiting = new ArrayDeque<>();
     private final Set<LocalJob> open = new HashSet<>();
@@ -55,7 +55,7 @@ public final class LocalChecker implements AutoCloseable {
         runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
-        drivers = ThreadPools.queueing("job-", threads); // at most one task for each open job
+        drivers = new DriverThreads(threads);
     }
 
     /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */
@@ -82,6 +82,13 @@ public final class LocalChecker implements AutoCloseable {
         planner.close();
     }
 
+    /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
+    private TaskRun start(byte[] task, CheckOptions options) {
+        return planner.stored(task, options)
+                .<TaskRun>map(AnsweredRun::new)
+                .orElseGet(() -> sharedRuns.start(task, options));
+    }
+
     private synchronized boolean hasSeveralJobs() {
         return open.size() > 1;
     }
@@ -96,7 +103,7 @@ public final class LocalChecker implements AutoCloseable {
             LocalJob job = waiting.remove();
             if (!job.result().isDone()) {
                 open.add(job);
-                drivers.execute(() -> job.begin(sharedRuns, drivers));
+                job.begin(this::start, drivers.forNextJob());
             }
         }
     }

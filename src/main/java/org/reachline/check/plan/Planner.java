@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
@@ -72,7 +73,7 @@ public final class Planner implements AutoCloseable {
     }
 
     /**
-     * Starts on a task. The run fails with whatever its exploration fails with, unless composition answers. Its answer
+     * Starts on a task that was not {@link #stored}. The run fails with whatever its exploration fails with, unless composition answers. Its answer
      * completes only once its composition has ended, also when it is cancelled.
      *
      * @param threads how many threads of this process the exploration has, or would get if it started now
@@ -82,7 +83,7 @@ public final class Planner implements AutoCloseable {
         PlannedRun run = new PlannedRun(explorer);
         planners.execute(() -> {
             try {
-                run.answer().complete(stored(task, options).orElseGet(() -> answer(task, options, threads, run)));
+                run.answer().complete(answerUnlessStored(task, options, threads, run));
             } catch (RuntimeException | Error failure) {
                 run.stopExploring();
                 run.answer().completeExceptionally(Failures.cause(failure));
@@ -97,25 +98,54 @@ public final class Planner implements AutoCloseable {
         results.close();
     }
 
-    private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
+    /**
+     * An identical task may have ended while this one waited. That is rare and the store may be far away, so the work
+     * does not wait for the look-up.
+     */
+    private Answer answerUnlessStored(byte[] task, CheckOptions options, IntSupplier threads, PlannedRun run) {
         if (!options.reuse()) {
             return run.awaitExploration();
         }
+        CompletableFuture<Optional<Answer>> stored =
+                CompletableFuture.supplyAsync(() -> stored(task, options), planners);
+        var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
+        try {
+            Answer answer = answer(task, options, threads, run);
+            return stored.join().orElseGet(() -> keep(task, answer));
+        } catch (RuntimeException failure) {
+            run.stopExploring();
+            return stored.join().orElseThrow(() -> failure);
+        }
+    }
+
+    private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
         Task task = CanonicalTask.decode(bytes);
-        Map<String, Long> newModules = ModuleHashes.of(task);
-        Set.copyOf(newModules.values()).stream()
-                .filter(results::hasSeenModule)
-                .forEach(seen -> newModules.values().removeIf(seen::equals));
+        CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(() -> newModules(task), planners);
         Answer answer = switch (options.method()) {
             case COMPOSE -> compose(task, _ -> run.throwIfCancelled());
             case EXPLORE -> run.awaitExploration();
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, threads, run);
         };
+        Map<String, Long> newModules = lookUp.join();
         if (answer.outcome().complete()) {
-            results.putOutcome(bytes, answer.outcome());
             Set.copyOf(newModules.values()).forEach(results::putModule);
         }
         return new Answer(answer.outcome(), answer.source(), answer.components(), List.copyOf(newModules.keySet()));
+    }
+
+    private Map<String, Long> newModules(Task task) {
+        Map<String, Long> modules = ModuleHashes.of(task);
+        Set.copyOf(modules.values()).stream()
+                .filter(results::hasSeenModule)
+                .forEach(seen -> modules.values().removeIf(seen::equals));
+        return modules;
+    }
+
+    private Answer keep(byte[] task, Answer answer) {
+        if (answer.outcome().complete()) {
+            results.putOutcome(task, answer.outcome());
+        }
+        return answer;
     }
 
     private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {

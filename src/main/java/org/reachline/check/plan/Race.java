@@ -91,7 +91,7 @@ final class Race implements Budget {
         Outcome outcome = run.awaitExploration().outcome();
         long built = components.stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
-        return new Answer(Answer.withWork(outcome, work), Source.EXPLORED, List.copyOf(components));
+        return new Answer(outcome.withWork(work), Source.EXPLORED, List.copyOf(components));
     }
 
     private static void pause(CompletableFuture<Outcome> exploration) {

@@ -4,10 +4,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.reachline.check.CanonicalTasks;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.Savings;
@@ -38,7 +40,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private final DiskWatch disk;
 
     // The leader limits the jobs of a node, and with them these queues.
-    private final ExecutorService drivers;
+    private final DriverThreads drivers;
     private final ExecutorService lookups = threads("lookup-", LOOKUP_THREADS);
 
     private volatile List<Peer> storeNodes = List.of();
@@ -51,7 +53,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         planner = new Planner(store, memory, Savings.forNode());
         explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new CanonicalTasks(store));
         disk = new DiskWatch(folder, explorer);
-        drivers = threads("job-", threads);
+        drivers = new DriverThreads(threads);
     }
 
     @Override
@@ -64,8 +66,9 @@ public final class CheckingEngine implements Engine, AutoCloseable {
                 () -> ModelReader.parse(spec.unpack().sources()),
                 spec.options());
         TaskRunner runner = new SharedRuns(new ClusterRunner(spec.id(), requests, planner, lookups));
-        drivers.execute(() -> job.begin(runner, drivers));
-        return new Driver(job.result().thenApplyAsync(JobEnding::of, drivers), job::cancel);
+        Executor steps = drivers.forNextJob();
+        job.begin(runner, steps);
+        return new Driver(job.result().thenApplyAsync(JobEnding::of, steps), job::cancel);
     }
 
     @Override
@@ -105,7 +108,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public void close() {
-        drivers.shutdownNow();
+        drivers.abandon();
         lookups.shutdownNow();
         disk.close();
         explorer.close();

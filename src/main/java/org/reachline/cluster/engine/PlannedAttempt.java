@@ -17,7 +17,6 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.Explorer;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Work;
 
@@ -73,13 +72,8 @@ final class PlannedAttempt implements Engine.Coordinator {
 
     /** States that only moved to another group do not count as resumed. */
     private static Answer withoutResumption(Answer answer) {
-        Outcome outcome = answer.outcome();
-        long moved = outcome.work().resumedStates();
-        Work work = outcome.work().plus(new Work(0, 0, 0, 0, -moved, 0));
-        return new Answer(
-                new Outcome(outcome.complete(), outcome.shares(), outcome.witnesses(), work),
-                answer.source(),
-                answer.components());
+        Work work = answer.outcome().work();
+        return answer.withWork(work.plus(new Work(0, 0, 0, 0, -work.resumedStates(), 0)));
     }
 
     private static TaskEnding failed(Throwable failure) {

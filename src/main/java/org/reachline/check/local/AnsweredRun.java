@@ -1,0 +1,22 @@
+package org.reachline.check.local;
+
+import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Answer;
+import org.reachline.check.TaskRun;
+import org.reachline.task.Progress;
+
+/** The run of a task whose answer was at hand. */
+record AnsweredRun(Answer known) implements TaskRun {
+    @Override
+    public CompletableFuture<Answer> answer() {
+        return CompletableFuture.completedFuture(known);
+    }
+
+    @Override
+    public Progress progress() {
+        return Progress.NONE;
+    }
+
+    @Override
+    public void cancel() {}
+}

@@ -1,12 +1,9 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.reachline.explore.group.Group;
-import org.reachline.explore.group.Ownership;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Counts;
 import org.reachline.explore.message.Layout;
@@ -16,13 +13,12 @@ import org.reachline.explore.table.Shape;
 /**
  * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
  * state's lowest bits as share it out evenly, and in proportion to the workers' speed. A new layout costs sending every
- * state again, so it is chosen only once the old one has wasted as much. Used by the coordinator's thread.
+ * state again, so none is chosen near the end, and states are gathered only once being spread has wasted as much. Used by the coordinator's thread.
  */
 final class Balancer {
     private static final int SAMPLE_STATES = 1 << 14;
     private static final int NETWORK_WIDTH_FACTOR = 8;
-    private static final int CLASSES_PER_OWNER = 2000;
-    private static final int MAX_CLASSES = 150_000;
+
     private static final long RESTORE_NANOS_PER_STATE = 80;
     private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
@@ -71,6 +67,13 @@ final class Balancer {
         narrowSinceNanos = nowNanos;
     }
 
+    /** Takes note of each poll's counts. */
+    void observe(Counts counts, long nowNanos) {
+        if (counts.frontier() + counts.sent() - counts.received() > wideStates / 8) {
+            narrowSinceNanos = nowNanos;
+        }
+    }
+
     /** Whether these counts suggest that another layout would be faster. */
     boolean wantsSurvey(Counts counts, long nowNanos) {
         if (layout.owners() == 1) {
@@ -84,15 +87,14 @@ final class Balancer {
     }
 
     private boolean staysNarrow(Counts counts, long nowNanos) {
-        if (counts.frontier() + counts.sent() - counts.received() > wideStates / 8) {
-            narrowSinceNanos = nowNanos;
-        }
+
         return counts.visited() < soloStates / 2
                 && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
     }
 
     /** Takes on a better layout if a survey shows one, and returns whether it did. */
     boolean reconsider(Counts counts, List<Note.Load> loads, long nowNanos) {
+        observe(counts, nowNanos);
         surveyedStates = counts.visited();
 
         if (layout.owners() == 1) {
@@ -151,52 +153,20 @@ final class Balancer {
         return true;
     }
 
+    private int ownerBits(List<Note.Load> loads) {
+        return new OwnerBits(shape, loads).fewestFor(group.workers(), leastOwnerBits);
+    }
+
     private static int[] equalWeights(int owners) {
         return IntStream.range(0, owners).map(_ -> Speeds.FULL_WEIGHT).toArray();
     }
 
     /** Returns the states of the fullest owner, against what its weight gives it. */
     private double skew(Counts counts, List<Note.Load> loads) {
-        double statesPerWeight =
-                (double) counts.visited() / IntStream.of(layout.weights()).sum();
+
         return loads.stream()
-                .mapToDouble(load -> load.visited() / statesPerWeight / layout.weights()[load.worker()])
+                .mapToDouble(load -> load.visited() / (counts.visited() * layout.shareOf(load.worker())))
                 .max()
                 .orElse(1);
-    }
-
-    /** Returns the fewest bits on which two sampled states agree so rarely that the owners' shares will be even. */
-    private int ownerBits(List<Note.Load> loads) {
-        long[] sample = loads.stream()
-                .flatMapToLong(load -> LongStream.of(load.sample()))
-                .toArray();
-        int low = leastOwnerBits;
-        int high = shape.stateBits();
-        while (low < high) {
-            int middle = (low + high) / 2;
-            if (agreement(sample, middle) * Math.min(CLASSES_PER_OWNER * group.workers(), MAX_CLASSES) <= 1) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
-    }
-
-    /** Estimates the chance that two states agree in their lowest bits. */
-    private double agreement(long[] sample, int bits) {
-        long[] masks = Ownership.masks(shape, bits);
-        int count = sample.length / shape.words();
-        long[] hashes = new long[count];
-        for (int index = 0; index < count; index++) {
-            hashes[index] = Ownership.hash(masks, sample, index * shape.words());
-        }
-        Arrays.sort(hashes);
-        long pairs = 1;
-        for (int index = 1, run = 0; index < count; index++) {
-            run = hashes[index] == hashes[index - 1] ? run + 1 : 0;
-            pairs += run;
-        }
-        return 2.0 * pairs / Math.max(1, (long) count * (count - 1));
     }
 }

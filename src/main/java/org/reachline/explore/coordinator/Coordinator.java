@@ -143,6 +143,7 @@ public final class Coordinator extends Actor {
     private void explore() {
         poll(Order.Phase.EXPLORE, counts -> {
             ledger().requireWithin(options.maxStates());
+            balancer().observe(counts, now());
             boolean mayBeOver = (counts.frontier() == 0 && counts.drained()) || stopsAtFault();
             if (mayBeOver || checkpointDue()) {
                 cut(this::checkpointIfDue);

@@ -41,6 +41,8 @@ entry passes. A member loads 1,136 classes of Ratis, and any other node none.
 | Its source | Votes of members with an empty log are ignored. | Their floor makes them safe, so they count. |
 | Its source | A leader elected during a change of members skips the joint step. | Members change one at a time. |
 | Its source | A pause of 60 s closes the server, and a late wake-up by 300 ms skips an election. | Both limits are raised. |
+| Its source | What it reads at a start counts as synced, also what a killed process never synced. Nor does it sync a file that it truncates. | The log is synced at each start, and so is each file that gets a new name. |
+| Its source | It refuses a deposed leader's snapshot, but takes over the members that come with it. | The gate refuses it first. |
 
 **The worst wrong guess.** The first version took any failure of Ratis to start as damage, provided that the disk could be
 written. After a full disk all three members found empty term files, and all three set their copies aside. Now only a
@@ -50,6 +52,18 @@ failed checksum or a hole in the log does that. Any other failure is retried.
 were dropped with a warning. It now notes how far it has acknowledged, in the name of an empty file. That costs a rename
 a batch and no sync. A log that ends below the mark stalls the catalog until the operator recovers it. Judging by the
 bytes after the damage was not built: it cannot see a file that was cut short.
+
+**A second catalog.** Three ways led to two catalogs that both answered. `SecondCatalogTest` has each.
+
+| Way | Answer | Dropped on paper |
+|---|---|---|
+| Members return after a recovery that kept none of them. | They ask the nodes of their connection file too, and the leader calls on them. | Surveying them like members: their leader would seem to remove the present ones. |
+| A member returns after all the others were replaced. They took its call for that of a fellow, joined with empty copies, and let it lead. | A node that leaves notes how far the log had come, and joins only for a member that has come as far. | Joining only for a leader: a paused one is as stale. |
+| A backup of a sole member is restored after others have joined. It elected itself, and they set their copies aside. | A group never shrinks by two, so a group of three knows a group of one for its own past. | Comparing logs: the backup's own election makes its log seem the later one. |
+
+A sole member cannot notice a restored backup, since nothing else knows better. A file's inode would show a copy but not
+a disk image, and would take a moved folder for a backup. Its terms now follow the clock, so that it at least numbers no
+attempt twice.
 
 ## Measured
 

@@ -99,8 +99,9 @@ public final class CatalogAdmin {
         }
         // The clock orders this generation after one of which no trace is left here.
         Group successors =
-                new Group(Math.max(census.lastTerm() + TERM_LEAP, Instant.now().getEpochSecond()), members);
-        long changedAtMillis = restart(best.map(Standing::member).orElse(members.getFirst()), successors);
+                new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
+        List<Peer> absent = knownAnd(former).stream().filter(node -> !successors.contains(node)).toList();
+        long changedAtMillis = restart(best.map(Standing::member).orElse(members.getFirst()), new Request.Restart(successors, absent));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
                 best.map(Standing::member),
@@ -122,9 +123,9 @@ public final class CatalogAdmin {
         return census;
     }
 
-    private long restart(Peer source, Group successors) throws IOException, InterruptedException {
+    private long restart(Peer source, Request.Restart request) throws IOException, InterruptedException {
         try {
-            return new Request.Restart(successors)
+            return request
                     .send(transport, source, CHANGE_TIMEOUT)
                     .get();
         } catch (ExecutionException e) {

@@ -46,16 +46,20 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         files.seed(new Group(FIRST_GENERATION, members), new Table());
     }
 
-    /** Serves {@link Topic#CATALOG}, and returns at once. */
-    public static CatalogMember start(Transport transport, Path folder) throws IOException {
-        return start(transport, folder, Tuning.DEFAULT, Survey::floor);
+    /**
+     * Serves {@link Topic#CATALOG}, and returns at once.
+     *
+     * @param listed the members in this node's connection file, which may be older or newer than its copy
+     */
+    public static CatalogMember start(Transport transport, Path folder, List<Peer> listed) throws IOException {
+        return start(transport, folder, listed, Tuning.DEFAULT, Survey::floor);
     }
 
     static CatalogMember start(
-            Transport transport, Path folder, Tuning tuning, Function<Survey, Optional<Floor>> admission)
+            Transport transport, Path folder, List<Peer> listed, Tuning tuning, Function<Survey, Optional<Floor>> admission)
             throws IOException {
         Keeper keeper =
-                new Keeper(transport, new CatalogFolder(folder.toAbsolutePath().normalize()), tuning, admission);
+                new Keeper(transport, new CatalogFolder(folder.toAbsolutePath().normalize()), tuning, replica -> new Surveyor(transport, replica, listed, admission));
         CatalogMember member = new CatalogMember(keeper);
         keeper.start();
         transport.serve(Topic.CATALOG, member.reception::answer);

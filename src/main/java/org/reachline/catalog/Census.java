@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.protocol.Departure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
 /**
- * What the operator sees of the catalog at one moment: the replies of some nodes, and of all members that they name.
+ * What an outsider sees of the catalog at one moment: the replies of some nodes, and of all members that they name.
  */
 record Census(Map<Peer, Request.Look.Reply> replies) {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -66,6 +67,12 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
     boolean majorityCounts() {
         return isMajority(
                 member -> standings().anyMatch(standing -> standing.member().equals(member) && standing.admitted()));
+    }
+
+    /** Tells whether a member that knows of a node's departure has made it a member again. */
+    boolean recalls(Peer node, Departure departure) {
+        return standings()
+                .anyMatch(standing -> departure.isKnownTo(standing) && standing.invited().contains(node));
     }
 
     long lastTerm() {

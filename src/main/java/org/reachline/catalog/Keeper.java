@@ -2,6 +2,9 @@ package org.reachline.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.List;
+import org.reachline.catalog.protocol.Departure;
+import org.reachline.transport.Peer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,20 +45,20 @@ final class Keeper implements AutoCloseable {
     private final Transport transport;
     private final CatalogFolder folder;
     private final Tuning tuning;
-    private final Function<Survey, Optional<Floor>> admission;
+    private final Function<Replica, Surveyor> surveyors;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("catalog-keeper").factory());
     private final AtomicBoolean stepping = new AtomicBoolean();
-    private volatile @Nullable Group invitation;
+    private volatile @Nullable Group news;
     private volatile @Nullable Run run;
     private volatile boolean hasCopy;
     private String lastTrouble = "";
 
-    Keeper(Transport transport, CatalogFolder folder, Tuning tuning, Function<Survey, Optional<Floor>> admission) {
+    Keeper(Transport transport, CatalogFolder folder, Tuning tuning, Function<Replica, Surveyor> surveyors) {
         this.transport = transport;
         this.folder = folder;
         this.tuning = tuning;
-        this.admission = admission;
+        this.surveyors = surveyors;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
@@ -74,19 +77,19 @@ final class Keeper implements AutoCloseable {
         return Optional.ofNullable(run).map(Run::replica);
     }
 
-    /** Takes up a place in a group that names this node, unless it has a copy of that generation or a later one. */
-    void invite(Group group) {
-        if (group.contains(transport.self())
-                && replica()
-                        .filter(replica -> replica.group().generation() >= group.generation())
-                        .isEmpty()) {
-            invitation = group;
+    /** Takes note of a caller's group. A later generation than this node's copy supersedes that, and may name the node. */
+    void hearOf(Group group) {
+        boolean matters = replica()
+                .map(replica -> replica.group().generation() < group.generation())
+                .orElse(hasCopy || group.contains(transport.self()));
+        if (matters) {
+            news = group;
             wake();
         }
     }
 
     /** Starts a new generation from all that this node holds, and tells when that last changed. */
-    CompletableFuture<Long> restart(Group successors) {
+    CompletableFuture<Long> restart(Group successors, List<Peer> absent) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
@@ -98,6 +101,7 @@ final class Keeper implements AutoCloseable {
                                 "the catalog has been recovered since");
                         Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : new Table();
                         stop();
+                        FormerMembers.add(table, absent);
                         folder.seed(successors, table);
                         hasCopy = true;
                         wake();
@@ -153,35 +157,54 @@ final class Keeper implements AutoCloseable {
     }
 
     private void step() throws IOException {
-        acceptInvitation();
+        followNews();
         Run current = run;
         if (current == null) {
             startRun();
             return;
         }
         Optional<String> failure = current.replica().failure();
-        if (failure.isPresent()) {
+        if (failure.isPresent() && current.replica().isOutgrown()) {
+            setAside(failure.get());
+        } else if (failure.isPresent()) {
             stop();
             throw new IOException("it starts again from its disk, since " + failure.get());
+        } else {
+            maintain(current);
         }
+    }
+
+    private void maintain(Run current) throws IOException {
         Optional<Survey> survey = current.surveyor().survey();
-        if (survey.filter(Survey::showsRemoval).isPresent()
-                || survey.flatMap(Survey::successors).isPresent()) {
-            setAside("the members are now " + survey.orElseThrow().group().names());
+        Optional<Departure> departure = survey.flatMap(Survey::departure);
+        if (departure.isPresent()) {
+            depart(departure.get(), survey.orElseThrow().group());
         } else {
             current.replica().maintain();
         }
     }
 
-    private void acceptInvitation() throws IOException {
-        Group group = invitation;
-        invitation = null;
-        if (group != null && folder.generation() < group.generation()) {
+    private void followNews() throws IOException {
+        Group group = news;
+        news = null;
+        if (group == null || folder.generation() >= group.generation()) {
+            return;
+        }
+        if (group.contains(transport.self()) && mayJoin(group)) {
             stop();
             folder.join(group);
             hasCopy = true;
             LOG.info("Joining the catalog's members {}", group.names());
+        } else if (hasCopy) {
+            depart(Departure.supersededBy(group), group);
         }
+    }
+
+    /** With an empty copy, a node that has left would help a member that has missed this to lead a second catalog. */
+    private boolean mayJoin(Group group) throws IOException {
+        return folder.departure()
+                .map(departure -> Census.take(transport, group.members()).recalls(transport.self(), departure))
+                .orElse(true);
     }
 
     private void startRun() throws IOException {
@@ -189,12 +212,19 @@ final class Keeper implements AutoCloseable {
         hasCopy = copy.isPresent();
         try {
             if (copy.isPresent()) {
+                folder.forgetDeparture();
                 Replica replica = new Replica(transport, copy.get(), tuning);
-                run = new Run(replica, new Surveyor(transport, replica, admission));
+                run = new Run(replica, surveyors.apply(replica));
             }
         } catch (DamageException e) {
             setAside(String.valueOf(e.getMessage()));
         }
+    }
+
+    private void depart(Departure departure, Group present) throws IOException {
+        stop();
+        folder.noteDeparture(departure);
+        setAside("the members are now " + present.names());
     }
 
     private void setAside(String reason) throws IOException {

@@ -43,7 +43,7 @@ final class Reception implements AutoCloseable {
                 case Request.Raft call ->
                     CompletableFuture.completedFuture(replicaFor(call.group()).answer(call));
                 case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
-                case Request.Restart(Group successors) -> keeper.restart(successors);
+                case Request.Restart restart -> keeper.restart(restart.successors(), restart.absent());
             };
             return reply.thenApply(Cbor::write);
         } catch (IOException e) {
@@ -52,7 +52,7 @@ final class Reception implements AutoCloseable {
     }
 
     private Replica replicaFor(Group callers) throws IOException {
-        keeper.invite(callers);
+        keeper.hearOf(callers);
         Replica replica = replica();
         checkState(
                 replica.group().generation() >= callers.generation(), "this member is moving to the recovered catalog");

@@ -30,15 +30,18 @@ final class Surveyor {
 
     private final Transport transport;
     private final Replica replica;
+    private final List<Peer> listed;
     private final Function<Survey, Optional<Floor>> admission;
     private final Stopwatch sinceSurvey = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
     private boolean reportedCatchUp;
     private List<Peer> heardOf = List.of();
 
-    Surveyor(Transport transport, Replica replica, Function<Survey, Optional<Floor>> admission) {
+    /** Until the member has caught up, the listed nodes are asked too. */
+    Surveyor(Transport transport, Replica replica, List<Peer> listed, Function<Survey, Optional<Floor>> admission) {
         this.transport = transport;
         this.replica = replica;
+        this.listed = listed;
         this.admission = admission;
     }
 
@@ -53,12 +56,13 @@ final class Surveyor {
         }
         Group group = replica.group();
         String self = transport.self().name();
-        List<Peer> asked = Stream.concat(group.members().stream(), heardOf.stream())
+        List<Peer> asked = Stream.of(group.members(), heardOf, replica.hasCaughtUp() ? List.<Peer>of() : listed).flatMap(List::stream)
                 .filter(peer -> !peer.name().equals(self))
                 .distinct()
                 .toList();
-        Map<Peer, Standing> answers =
-                new Request.Ask(group, self, replica.guard().run()).sendToAll(transport, asked, TIMEOUT);
+        Request.Ask ask = new Request.Ask(group, self, replica.guard().run());
+        callOnFormerMembers(ask);
+        Map<Peer, Standing> answers = ask.sendToAll(transport, asked, TIMEOUT);
         Survey survey = new Survey(
                 replica.standing(), answers.values().stream().distinct().toList());
         heardOf = survey.group().members();
@@ -70,6 +74,15 @@ final class Surveyor {
             admission.apply(survey).ifPresentOrElse(replica.guard()::admit, () -> reportWait(survey));
         }
         return Optional.of(survey);
+    }
+
+    /** The question alone tells them of this generation. Most are gone for good, so no answer is waited for. */
+    private void callOnFormerMembers(Request.Ask ask) {
+        if (replica.leadingTerm().isPresent()) {
+            for (Peer former : FormerMembers.in(replica.table())) {
+                var _ = ask.send(transport, former, TIMEOUT);
+            }
+        }
     }
 
     private void reportWait(Survey survey) {

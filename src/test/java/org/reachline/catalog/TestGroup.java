@@ -108,7 +108,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     void start(String name) throws IOException {
-        running.put(name, CatalogMember.start(network.join(name), folder(name), tuning, admission));
+        start(name, peers());
+    }
+
+    /** Starts a node whose connection file lists these members. */
+    void start(String name, List<Peer> listed) throws IOException {
+        running.put(name, CatalogMember.start(network.join(name), folder(name), listed, tuning, admission));
     }
 
     void start(List<String> members) throws IOException {
@@ -208,9 +213,14 @@ final class TestGroup implements AutoCloseable {
 
     /** Watches for several election timeouts that nobody is elected. */
     void assertStalls() {
-        runningNames().forEach(name -> await(() -> standing(name)));
+        assertNoLeadOn(runningNames());
+    }
+
+    /** Watches for several election timeouts that none of these members is elected. */
+    void assertNoLeadOn(Collection<String> members) {
+        members.forEach(name -> await(() -> standing(name)));
         for (int i = 0; i < 100; i++) {
-            assertThat(leads()).isEmpty();
+            assertThat(leads().keySet()).doesNotContainAnyElementsOf(members);
             LockSupport.parkNanos(QUICK.electionTimeout().toNanos() / 16);
         }
     }

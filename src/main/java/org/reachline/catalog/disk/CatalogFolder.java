@@ -2,6 +2,9 @@ package org.reachline.catalog.disk;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.nio.file.NoSuchFileException;
+import org.reachline.catalog.protocol.Departure;
+import org.reachline.store.Cbor;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -57,8 +60,31 @@ public record CatalogFolder(Path folder) {
         setAside(copies());
     }
 
+    /** Notes that this node is no longer a member. */
+    public void noteDeparture(Departure departure) throws IOException {
+        ChecksummedFile.write(departureFile(), body -> body.write(Cbor.write(departure)));
+    }
+
+    /** A note that is damaged counts as lost, as on a wiped disk. */
+    public Optional<Departure> departure() throws IOException {
+        try {
+            return Optional.of(
+                    ChecksummedFile.read(departureFile(), body -> Cbor.read(body.readAllBytes(), Departure.class)));
+        } catch (NoSuchFileException | DamageException _) {
+            return Optional.empty();
+        }
+    }
+
+    public void forgetDeparture() throws IOException {
+        Files.deleteIfExists(departureFile());
+    }
+
     public Path asideFolder() {
         return folder.resolve("set-aside");
+    }
+
+    private Path departureFile() {
+        return folder.resolve("departure");
     }
 
     private Copy emptyCopy(Group group) throws IOException {

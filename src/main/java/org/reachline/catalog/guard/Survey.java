@@ -1,5 +1,6 @@
 package org.reachline.catalog.guard;
 
+import org.reachline.catalog.protocol.Departure;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -9,12 +10,6 @@ import org.reachline.catalog.protocol.Standing;
 
 /** A member's own standing, and those that others gave it since it started. */
 public record Survey(Standing own, List<Standing> others) {
-    /** Returns the group of a later generation, if anyone knows one. */
-    public Optional<Group> successors() {
-        return Optional.of(best().group())
-                .filter(group -> group.generation() > own.group().generation());
-    }
-
     /** Returns the members as the most complete log has them. */
     public Group group() {
         return best().group();
@@ -28,16 +23,19 @@ public record Survey(Standing own, List<Standing> others) {
                 .toList();
     }
 
-    /** Tells whether a confirmed leader leads a group that has no place for this member. */
-    public boolean showsRemoval() {
+    /** Returns why this copy must be given up: there is a later generation, or a confirmed leader has no place for it. */
+    public Optional<Departure> departure() {
+        if (group().generation() > own.group().generation()) {
+            return Optional.of(Departure.supersededBy(group()));
+        }
         return confirmedLeader()
                 .filter(leader -> !leader.invited().contains(own.member()))
-                .isPresent();
+                .map(leader -> new Departure(leader.group().generation(), leader.last()));
     }
 
     /** Returns the floor, if these standings are enough to know one. */
     public Optional<Floor> floor() {
-        if (successors().isPresent() || showsRemoval()) {
+        if (departure().isPresent() || others.stream().anyMatch(other -> other.group().hasOutgrown(own.group()))) {
             return Optional.empty();
         }
         return confirmedLeader()
@@ -51,7 +49,7 @@ public record Survey(Standing own, List<Standing> others) {
      */
     private Optional<Standing> confirmedLeader() {
         return others.stream()
-                .filter(leader -> leader.leads() && leader.admitted() && isConfirmed(leader))
+                .filter(leader -> leader.leads() && leader.admitted() && isCredible(leader) && isConfirmed(leader))
                 .findFirst();
     }
 
@@ -78,7 +76,12 @@ public record Survey(Standing own, List<Standing> others) {
     }
 
     private Standing best() {
-        return all().max(Standing.BY_COMPLETENESS).orElseThrow();
+        return all().filter(this::isCredible).max(Standing.BY_COMPLETENESS).orElseThrow();
+    }
+
+    /** A disk from the time when the catalog had one member elects itself, and its log then only seems complete. */
+    private boolean isCredible(Standing other) {
+        return !own.group().hasOutgrown(other.group());
     }
 
     private Stream<Standing> all() {

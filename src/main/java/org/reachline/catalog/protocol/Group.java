@@ -31,6 +31,14 @@ public record Group(long generation, List<Peer> members) {
         return member(node.name()).isPresent();
     }
 
+    /**
+     * Tells whether another group is this one as it was while it had a single member. It cannot be a later state, since
+     * a replacement leaves the size as it was and has one more member meanwhile.
+     */
+    public boolean hasOutgrown(Group other) {
+        return generation == other.generation && other.members.size() == 1 && members.size() > 2;
+    }
+
     public Group with(Peer node) {
         return contains(node)
                 ? this

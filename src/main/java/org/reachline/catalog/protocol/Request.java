@@ -1,5 +1,6 @@
 package org.reachline.catalog.protocol;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Duration;
 import java.util.Collection;
@@ -80,8 +81,10 @@ public sealed interface Request<R> {
 
     /**
      * Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0.
+     *
+     * @param absent the former members that are not among the successors
      */
-    record Restart(Group successors) implements Request<Long> {
+    record Restart(Group successors, List<Peer> absent) implements Request<Long> {
         @Override
         public Class<Long> replyType() {
             return Long.class;

@@ -2,6 +2,7 @@ package org.reachline.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.store.DurableFiles;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -51,10 +52,19 @@ final class LogFiles {
             } else if (Long.parseLong(bounds.getFirst()) > end.index() + 1 || sound.index() != last) {
                 throw new DamageException("entries in or before " + file + " are missing");
             } else {
+                // Ratis takes all that it reads for synced, but a killed process leaves its last writes in the cache.
+                DurableFiles.sync(file);
                 end = sound;
             }
         }
         return end;
+    }
+
+    /** Lists the log's files and, unlike Ratis's own listing, deletes no empty one. */
+    static List<Path> list(Path folder) throws IOException {
+        return MoreFiles.listFiles(folder).stream()
+                .filter(file -> file.getFileName().toString().startsWith(CLOSED_PREFIX) && Files.isRegularFile(file))
+                .toList();
     }
 
     private static List<LogSegmentPath> segments(Path folder) throws IOException {

@@ -20,11 +20,11 @@ final class MetaFiles {
 
     private MetaFiles() {}
 
-    static void renew(Path folder, Position logEnd) throws IOException {
+    static void renew(Path folder, long leastTerm) throws IOException {
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
         Path file = folder.resolve("raft-meta");
         Matcher stored = STORED_TERM.matcher(Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "");
-        long term = Math.max(logEnd.term(), stored.find() ? Long.parseLong(stored.group(1)) : 0);
+        long term = Math.max(leastTerm, stored.find() ? Long.parseLong(stored.group(1)) : 0);
         DurableFiles.write(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
     }
 }

@@ -73,10 +73,12 @@ final class RaftGate {
     }
 
     private InstallSnapshotReplyProto install(Floor floor, InstallSnapshotRequestProto request) throws IOException {
-        if (!floor.allowsLeader(request.getLeaderTerm())) {
+        // Ratis refuses the snapshot of a deposed leader, but takes over the members that come with it.
+        long term = Math.max(floor.term(), division.getInfo().getCurrentTerm());
+        if (request.getLeaderTerm() < term) {
             return InstallSnapshotReplyProto.newBuilder()
                     .setServerReply(Votes.refusal(request.getServerRequest()))
-                    .setTerm(floor.term())
+                    .setTerm(term)
                     .setResult(InstallSnapshotResult.NOT_LEADER)
                     .build();
         }

@@ -1,5 +1,6 @@
 package org.reachline.catalog.raft;
 
+import java.time.Instant;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -42,10 +43,14 @@ final class RaftServers {
         RaftGroupId groupId = RaftTypes.groupId(group.generation());
         Path files = files(copy, group);
         Position end = LogFiles.inspect(files, machine.snapshotPosition());
+        long leastTerm = end.term();
         if (group.members().size() == 1) {
             copy.readWatermark().compare(end.index(), files);
+            // If the disk is a restored backup, only the clock keeps it from leading in a term again. Attempts are
+            // numbered by their term, and other nodes may still run those of the lost one.
+            leastTerm = Math.max(leastTerm, Instant.now().getEpochSecond());
         }
-        MetaFiles.renew(files, end);
+        MetaFiles.renew(files, leastTerm);
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.name()))
                 .setGroup(RaftGroup.valueOf(groupId, RaftTypes.peers(group.with(self))))

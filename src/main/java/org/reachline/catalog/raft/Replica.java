@@ -52,6 +52,7 @@ public final class Replica implements AutoCloseable {
 
     private final AtomicReference<@Nullable Peer> joining = new AtomicReference<>();
     private volatile @Nullable String failure;
+    private volatile boolean outgrown;
 
     /** Starts from a copy. Throws {@link DamageException} if that is damaged. */
     public Replica(Transport transport, Copy copy, Tuning tuning) throws IOException {
@@ -95,6 +96,11 @@ public final class Replica implements AutoCloseable {
     /** Tells whether this is the only copy, and has lost entries that it acknowledged. */
     public boolean hasLostWrites() {
         return watermark.showsLoss();
+    }
+
+    /** Tells whether this run has failed because its copy has one member, and the catalog has since got others. */
+    public boolean isOutgrown() {
+        return outgrown;
     }
 
     /** Returns why this run cannot go on. */
@@ -141,6 +147,10 @@ public final class Replica implements AutoCloseable {
 
     public Request.Raft.Reply answer(Request.Raft call) throws IOException {
         synchronized (calls) {
+            if (call.group().hasOutgrown(group())) {
+                outgrown = true;
+                fail("its copy is from before the catalog had other members");
+            }
             checkState(failure().isEmpty(), "this member has stopped: %s", failure);
             checkState(call.group().generation() == generation, "the catalog has been recovered since");
             return gate.answer(call);

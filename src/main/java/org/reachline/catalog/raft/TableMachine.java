@@ -111,13 +111,18 @@ final class TableMachine extends BaseStateMachine {
     }
 
     /**
-     * Is called by the log's one thread before each sync. Ratis syncs its files, but never the names in their folder.
+     * Is called by the log's one thread before each sync. Ratis syncs what it appends, but neither the names of its files nor one that it truncates, which it also renames.
      */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
         try {
-            List<Path> files = MoreFiles.listFiles(logFolder);
+            List<Path> files = LogFiles.list(logFolder);
             if (!files.equals(syncedLogFiles)) {
+                for (Path file : files) {
+                    if (!syncedLogFiles.contains(file)) {
+                        DurableFiles.sync(file);
+                    }
+                }
                 DurableFiles.sync(logFolder);
                 syncedLogFiles = files;
             }

@@ -1,0 +1,60 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
+
+class DeposedLeaderTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void itsLateSnapshotDoesNotBringBackEarlierMembers() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            Standing before = await(() -> group.standing("a"));
+
+            byte[] reply = new Request.Raft(before.group(), Request.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
+                    .send(group.network.join("deposed"), peer("a"), Duration.ofMinutes(1))
+                    .join()
+                    .message();
+
+            assertThat(InstallSnapshotReplyProto.parseFrom(reply).getResult())
+                    .isEqualTo(InstallSnapshotResult.NOT_LEADER);
+            assertThat(group.member("a").members()).containsExactly(peer("a"));
+        }
+    }
+
+    private static byte[] lateSnapshot(Standing receiver) {
+        InstallSnapshotRequestProto.Builder request =
+                InstallSnapshotRequestProto.newBuilder().setLeaderTerm(receiver.term() - 1);
+        request.getSnapshotChunkBuilder().setRequestIndex(1);
+        request.getServerRequestBuilder()
+                .setRequestorId(RaftPeerId.valueOf("deposed").toByteString())
+                .setReplyId(RaftPeerId.valueOf("a").toByteString())
+                .getRaftGroupIdBuilder()
+                .setId(RaftGroupId.valueOf(new UUID(0, receiver.group().generation()))
+                        .toByteString());
+        request.getLastRaftConfigurationLogEntryProtoBuilder()
+                .setIndex(1)
+                .getConfigurationEntryBuilder()
+                .addPeersBuilder()
+                .setId(RaftPeerId.valueOf("deposed").toByteString())
+                .setAddress("deposed:1");
+        return request.build().toByteArray();
+    }
+}

@@ -98,10 +98,12 @@ public final class CatalogAdmin {
             throw new IOException("none of the catalog's members answers; name running nodes to take their place");
         }
         // The clock orders this generation after one of which no trace is left here.
-        Group successors =
-                new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
-        List<Peer> absent = knownAnd(former).stream().filter(node -> !successors.contains(node)).toList();
-        long changedAtMillis = restart(best.map(Standing::member).orElse(members.getFirst()), new Request.Restart(successors, absent));
+        Group successors = new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
+        List<Peer> absent = knownAnd(former).stream()
+                .filter(node -> !successors.contains(node))
+                .toList();
+        long changedAtMillis =
+                restart(best.map(Standing::member).orElse(members.getFirst()), new Request.Restart(successors, absent));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
                 best.map(Standing::member),
@@ -125,9 +127,7 @@ public final class CatalogAdmin {
 
     private long restart(Peer source, Request.Restart request) throws IOException, InterruptedException {
         try {
-            return request
-                    .send(transport, source, CHANGE_TIMEOUT)
-                    .get();
+            return request.send(transport, source, CHANGE_TIMEOUT).get();
         } catch (ExecutionException e) {
             throw new IOException(
                     "the catalog was not recovered: "

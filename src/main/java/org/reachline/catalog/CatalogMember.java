@@ -56,10 +56,17 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     }
 
     static CatalogMember start(
-            Transport transport, Path folder, List<Peer> listed, Tuning tuning, Function<Survey, Optional<Floor>> admission)
+            Transport transport,
+            Path folder,
+            List<Peer> listed,
+            Tuning tuning,
+            Function<Survey, Optional<Floor>> admission)
             throws IOException {
-        Keeper keeper =
-                new Keeper(transport, new CatalogFolder(folder.toAbsolutePath().normalize()), tuning, replica -> new Surveyor(transport, replica, listed, admission));
+        Keeper keeper = new Keeper(
+                transport,
+                new CatalogFolder(folder.toAbsolutePath().normalize()),
+                tuning,
+                replica -> new Surveyor(transport, replica, listed, admission));
         CatalogMember member = new CatalogMember(keeper);
         keeper.start();
         transport.serve(Topic.CATALOG, member.reception::answer);

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.Departure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
@@ -72,7 +72,8 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
     /** Tells whether a member that knows of a node's departure has made it a member again. */
     boolean recalls(Peer node, Departure departure) {
         return standings()
-                .anyMatch(standing -> departure.isKnownTo(standing) && standing.invited().contains(node));
+                .anyMatch(standing ->
+                        departure.isKnownTo(standing) && standing.invited().contains(node));
     }
 
     long lastTerm() {

@@ -2,13 +2,11 @@ package org.reachline.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.List;
-import org.reachline.catalog.protocol.Departure;
-import org.reachline.transport.Peer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -21,11 +19,12 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.Table;
-import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.Tuning;
+import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

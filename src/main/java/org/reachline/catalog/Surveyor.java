@@ -56,7 +56,8 @@ final class Surveyor {
         }
         Group group = replica.group();
         String self = transport.self().name();
-        List<Peer> asked = Stream.of(group.members(), heardOf, replica.hasCaughtUp() ? List.<Peer>of() : listed).flatMap(List::stream)
+        List<Peer> asked = Stream.of(group.members(), heardOf, replica.hasCaughtUp() ? List.<Peer>of() : listed)
+                .flatMap(List::stream)
                 .filter(peer -> !peer.name().equals(self))
                 .distinct()
                 .toList();

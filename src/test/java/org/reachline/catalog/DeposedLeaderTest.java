@@ -2,7 +2,6 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
-import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,18 +23,19 @@ class DeposedLeaderTest {
 
     @Test
     void itsLateSnapshotDoesNotBringBackEarlierMembers() throws IOException {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            group.put("job", "kept");
-            Standing before = await(() -> group.standing("a"));
+        try (TestGroup group = new TestGroup(root, 3)) {
+            // The leader's floor lies before its own term, and so does not stop the snapshot.
+            String leader = group.leader();
+            Standing before = await(() -> group.standing(leader));
 
             byte[] reply = new Request.Raft(before.group(), Request.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
-                    .send(group.network.join("deposed"), peer("a"), Duration.ofMinutes(1))
+                    .send(group.network.join("deposed"), before.member(), Duration.ofMinutes(1))
                     .join()
                     .message();
 
             assertThat(InstallSnapshotReplyProto.parseFrom(reply).getResult())
                     .isEqualTo(InstallSnapshotResult.NOT_LEADER);
-            assertThat(group.member("a").members()).containsExactly(peer("a"));
+            assertThat(group.member(leader).members()).isEqualTo(group.peers());
         }
     }
 
@@ -45,7 +45,7 @@ class DeposedLeaderTest {
         request.getSnapshotChunkBuilder().setRequestIndex(1);
         request.getServerRequestBuilder()
                 .setRequestorId(RaftPeerId.valueOf("deposed").toByteString())
-                .setReplyId(RaftPeerId.valueOf("a").toByteString())
+                .setReplyId(RaftPeerId.valueOf(receiver.member().name()).toByteString())
                 .getRaftGroupIdBuilder()
                 .setId(RaftGroupId.valueOf(new UUID(0, receiver.group().generation()))
                         .toByteString());

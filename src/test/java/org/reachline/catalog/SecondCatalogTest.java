@@ -32,7 +32,8 @@ class SecondCatalogTest {
 
             group.start(group.names);
 
-            awaitTrue(() -> group.names.stream().noneMatch(name -> group.member(name).isMember()));
+            awaitTrue(() ->
+                    group.names.stream().noneMatch(name -> group.member(name).isMember()));
             assertThat(group.get("job")).isEqualTo("new");
             assertThat(new CatalogFolder(group.folder("a")).asideFolder()).isNotEmptyDirectory();
         }
@@ -130,7 +131,8 @@ class SecondCatalogTest {
         group.put("job", "old");
         group.stop(group.names);
         group.start("new");
-        List<Peer> successors = group.admin().recover(List.of(peer("new")), true).members();
+        List<Peer> successors =
+                group.admin().recover(List.of(peer("new")), true).members();
         group.put("job", "new");
         return successors;
     }

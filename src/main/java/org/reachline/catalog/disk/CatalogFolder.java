@@ -2,13 +2,11 @@ package org.reachline.catalog.disk;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.nio.file.NoSuchFileException;
-import org.reachline.catalog.protocol.Departure;
-import org.reachline.store.Cbor;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
@@ -16,8 +14,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.store.Cbor;
 import org.reachline.store.DurableFiles;
 import org.reachline.store.Folders;
 

@@ -1,9 +1,9 @@
 package org.reachline.catalog.guard;
 
-import org.reachline.catalog.protocol.Departure;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Standing;
@@ -35,7 +35,8 @@ public record Survey(Standing own, List<Standing> others) {
 
     /** Returns the floor, if these standings are enough to know one. */
     public Optional<Floor> floor() {
-        if (departure().isPresent() || others.stream().anyMatch(other -> other.group().hasOutgrown(own.group()))) {
+        if (departure().isPresent()
+                || others.stream().anyMatch(other -> other.group().hasOutgrown(own.group()))) {
             return Optional.empty();
         }
         return confirmedLeader()

@@ -2,7 +2,6 @@ package org.reachline.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.store.DurableFiles;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.store.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
 
 /**

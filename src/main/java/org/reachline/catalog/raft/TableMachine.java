@@ -1,6 +1,5 @@
 package org.reachline.catalog.raft;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;

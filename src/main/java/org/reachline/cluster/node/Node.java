@@ -50,7 +50,10 @@ public final class Node implements AutoCloseable {
                 self,
                 new InetSocketAddress(config.listenHost(), self.port()),
                 config.cluster().credentials()));
-        catalog = own(CatalogMember.start(transport, config.data().resolve(CATALOG_FOLDER), config.cluster().catalog()));
+        catalog = own(CatalogMember.start(
+                transport,
+                config.data().resolve(CATALOG_FOLDER),
+                config.cluster().catalog()));
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         EventLoop loop = own(new EventLoop(transport));

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,7 +54,8 @@ class ReleasedClusterTest {
         // The catalog names its member's port, which may be taken here, so no socket is used.
         try (MemoryNetwork network = new MemoryNetwork()) {
             Transport transport = network.join(MEMBER);
-            try (CatalogMember catalog = CatalogMember.start(transport, folder.resolve("node/catalog"));
+            try (CatalogMember catalog =
+                            CatalogMember.start(transport, folder.resolve("node/catalog"), List.of(MEMBER));
                     EventLoop loop = new EventLoop(transport)) {
                 while (catalog.lead().isEmpty()) {
                     Thread.sleep(50);

@@ -35,8 +35,10 @@ final class BlockExpander implements Expander {
         while (next < to && !full) {
             int configuration = frame.configurationOf(states[next * words]);
             StateBlock block = blocks[configuration];
-            block.add(states, next++);
-            if (block.isFull()) {
+            int end = endOfRun(states, next, Math.min(to, next + block.room()));
+            block.add(states, next, end);
+            next = end;
+            if (block.room() == 0) {
                 expanders[configuration].flush(out);
                 full = out.full();
             }
@@ -45,6 +47,19 @@ final class BlockExpander implements Expander {
             expander.flush(out);
         }
         return next;
+    }
+
+    /** Returns the index of the first state after {@code from} that is of another configuration, or {@code limit}. */
+    private int endOfRun(long[] states, int from, int limit) {
+        if (blocks.length == 1) {
+            return limit;
+        }
+        int configuration = frame.configurationOf(states[from * words]);
+        int end = from + 1;
+        while (end < limit && frame.configurationOf(states[end * words]) == configuration) {
+            end++;
+        }
+        return end;
     }
 
     @Override

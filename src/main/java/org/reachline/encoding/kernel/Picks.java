@@ -2,46 +2,44 @@ package org.reachline.encoding.kernel;
 
 /**
  * Turns a mask for each state of a block into one list, by state and then by bit: in that order a state tends to be
- * reached first with its best hint. It fills the list by going round the states, since a loop over each mask would end
- * at a branch that cannot be predicted. One thread uses it at a time.
+ * reached first with its best hint. One thread uses it at a time.
  */
 public final class Picks {
     private static final int BIT_WIDTH = 6;
 
-    private int[] picks = new int[StateBlock.CAPACITY];
-    private final long[] rests = new long[StateBlock.CAPACITY + 1];
+    /** So many bits of a mask are listed whether it has them or not, since a loop over them could not be predicted. */
+    private static final int AT_ONCE = 4;
+
     private final int[] owners = new int[StateBlock.CAPACITY + 1];
-    private final int[] firstPicks = new int[StateBlock.CAPACITY];
+    private final char[] picks = new char[StateBlock.CAPACITY * Long.SIZE + AT_ONCE];
 
     /** Lists the bits of the first {@code size} masks that are also in {@code among}, and returns their number. */
     public int list(long[] masks, int size, long among) {
         int open = 0;
-        int count = 0;
         for (int index = 0; index < size; index++) {
-            long rest = masks[index] & among;
-            rests[open] = rest;
             owners[open] = index;
-            open += oneUnlessZero(rest);
-            firstPicks[index] = count;
+            open += oneUnlessZero(masks[index] & among);
+        }
+        int count = 0;
+        for (int position = 0; position < open; position++) {
+            int owner = owners[position];
+            long rest = masks[owner] & among;
+            int next = count;
             count += Long.bitCount(rest);
-        }
-        if (picks.length < count) {
-            picks = new int[2 * count];
-        }
-        for (int round = 0; open > 0; round++) {
-            int stillOpen = 0;
-            for (int index = 0; index < open; index++) {
-                long rest = rests[index];
-                int owner = owners[index];
-                picks[firstPicks[owner] + round] = owner << BIT_WIDTH | Long.numberOfTrailingZeros(rest);
-                rest &= rest - 1;
-                rests[stillOpen] = rest;
-                owners[stillOpen] = owner;
-                stillOpen += oneUnlessZero(rest);
+            for (int pick = 0; pick < AT_ONCE; pick++) {
+                rest = take(owner, rest, next++);
             }
-            open = stillOpen;
+            while (rest != 0) {
+                rest = take(owner, rest, next++);
+            }
         }
         return count;
+    }
+
+    /** Makes a pick of the lowest bit, and returns the other bits. */
+    private long take(int owner, long bits, int pick) {
+        picks[pick] = (char) (owner << BIT_WIDTH | Long.numberOfTrailingZeros(bits));
+        return bits & (bits - 1);
     }
 
     /** Returns the index in its block of a pick's state. */

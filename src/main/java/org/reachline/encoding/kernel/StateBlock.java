@@ -109,16 +109,24 @@ public final class StateBlock {
         }
     }
 
-    boolean isFull() {
-        return size == limit;
+    /** Returns how many more states it takes. */
+    int room() {
+        return limit - size;
     }
 
-    /** Appends the state of an index in an array. */
-    void add(long[] states, int index) {
-        columns[0][size] = states[index * columns.length];
-        for (int word = 1; word < columns.length; word++) {
-            columns[word][size] = states[index * columns.length + word];
+    /** Appends the states of an array from one index up to another. */
+    void add(long[] states, int from, int to) {
+        int words = columns.length;
+        int offset = size - from;
+        for (int word = 0; word < words; word++) {
+            long[] column = columns[word];
+            for (int index = from; index < to; index++) {
+                column[offset + index] = states[index * words + word];
+            }
         }
-        origins[size++] = index;
+        for (int index = from; index < to; index++) {
+            origins[offset + index] = index;
+        }
+        size += to - from;
     }
 }

@@ -45,7 +45,7 @@ final class PartKernel implements Kernel {
         Net net = packing.nets().get(configuration);
         firing = net.concurrent()
                 ? new ConcurrentFiring(net, tables, memory, packing.words())
-                : new SingleFiring(packing.frame(), tables, memory);
+                : new SingleFiring(packing.frame(), tables, memory, packing.words());
         enabled = new long[tables.banks().length][StateBlock.CAPACITY];
         hintMask = packing.frame().hintMask();
         firedRanks = new long[tables.banks().length];

@@ -23,11 +23,16 @@ import org.reachline.model.State;
 final class StepMemory {
     private static final int MAX_REMEMBERED = 1 << 14;
 
+    /** A transition's first situations are looked up by their numbers, which for most is all of them. */
+    private static final int MAX_NUMBERED = 256;
+
     private final Packing packing;
     private final PartTables tables;
     private final Stepper stepper;
     private final BitSet fired = new BitSet();
     private @Nullable Known[] known = new Known[1];
+    private final @Nullable Known[][] numbered;
+    private final long[] singleKey = new long[2];
     private int learned;
 
     /** One part's share in a step. */
@@ -47,11 +52,29 @@ final class StepMemory {
         this.packing = packing;
         this.tables = tables;
         stepper = new Stepper(packing.nets().get(configuration));
+        numbered = Arrays.stream(tables.starters())
+                .map(starter -> new Known[(int) Math.min(starter.situations().count(), MAX_NUMBERED)])
+                .toArray(Known[][]::new);
     }
 
     /** Returns the transitions that were in a step so far. */
     BitSet fired() {
         return fired;
+    }
+
+    /** Returns the steps that start with the transition of a rank, which is feasible in a state of this situation. */
+    Effect[][] steps(int rank, long situation, StateBlock block, int index) {
+        @Nullable Known[] row = numbered[rank];
+        Known entry = situation < row.length ? row[(int) situation] : null;
+        if (entry == null) {
+            singleKey[0] = rank;
+            singleKey[1] = situation;
+            entry = recall(singleKey, singleKey.length, block, index);
+            if (situation < row.length) {
+                row[(int) situation] = entry;
+            }
+        }
+        return entry.steps();
     }
 
     /**
@@ -60,13 +83,17 @@ final class StepMemory {
      * @param key up to {@code length}, each transition's rank and then its situation
      */
     Effect[][] steps(long[] key, int length, StateBlock block, int index) {
+        return recall(key, length, block, index).steps();
+    }
+
+    private Known recall(long[] key, int length, StateBlock block, int index) {
         int hash = hash(key, length);
         Known entry = known[hash & (known.length - 1)];
         if (entry == null || !entry.matches(key, length)) {
             entry = learn(Arrays.copyOf(key, length), packing.unpack(block, index));
             known[hash & (known.length - 1)] = entry;
         }
-        return entry.steps();
+        return entry;
     }
 
     /** Flips the bits that a step changes in a state of a block, in the words at {@code words[start]}. */

@@ -35,8 +35,7 @@ public final class Composer {
             return new Contest(task, workshop, budget).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
-                    NoVerdictException.Reason.OVER_BUDGET,
-                    "composition gave up, and the model may be unbounded: " + e.getMessage());
+                    NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());
         }
     }
 }

@@ -137,7 +137,7 @@ class ComposerTest {
                     .isInstanceOfSatisfying(
                             NoVerdictException.class,
                             failure -> assertThat(failure.reason()).isEqualTo(NoVerdictException.Reason.OVER_BUDGET))
-                    .hasMessageContaining("unbounded");
+                    .hasMessageContaining("without end");
         }
         assertThat(memory.usedBytes()).isZero();
     }

@@ -66,6 +66,12 @@ final class LocalRun implements TaskRun {
         return sinceNeighbour.isRunning() && sinceNeighbour.elapsed().compareTo(FAILURE_DELAY) < 0;
     }
 
+    /** Stops its attempt, so that it is queued again. */
+    void preempt() {
+        yielding = true;
+        stopAttempt();
+    }
+
     void stopAttempt() {
         TaskRun started = attempt;
         if (started != null) {

@@ -85,7 +85,8 @@ final class Pace {
         return new Forecast(states, composed, outclassed, elapsed.toMillis());
     }
 
-    private static long explorationNanos(long states) {
+    /** Returns about the least time that exploring so many states takes. */
+    static long explorationNanos(long states) {
         return (long) (states * NANOS_PER_STATE);
     }
 }

@@ -122,7 +122,7 @@ public final class Planner implements AutoCloseable {
         Task task = CanonicalTask.decode(bytes);
         CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(() -> newModules(task), planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose(task, _ -> run.throwIfCancelled());
+            case COMPOSE -> compose(task, new TimeLimit(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, threads, run);
         };

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ final class Race implements Budget {
     private final long maxStates;
     private long polledNanos = startNanos;
     private long lastChanceNanos;
+    private boolean outrun;
 
     Race(PlannedRun run, IntSupplier threads, Pace pace, long maxStates) {
         this.run = run;
@@ -55,7 +57,7 @@ final class Race implements Budget {
         try {
             return compose.apply(this);
         } catch (NoVerdictException lost) {
-            return explored();
+            return outrun ? explored() : exploredAfter(lost);
         } catch (RuntimeException | VirtualMachineError fault) {
             LoggerFactory.getLogger(Race.class).warn("Composition failed, so the task is explored", fault);
             return explored();
@@ -77,6 +79,7 @@ final class Race implements Budget {
             run.throwIfCancelled();
         }
         if (exploration.isDone() && !(ranOutOfRoom(exploration) && hasLastChance())) {
+            outrun = true;
             throw new NoVerdictException(Reason.OVER_BUDGET, "exploration ended first");
         }
     }
@@ -84,6 +87,20 @@ final class Race implements Budget {
     @Override
     public void used(ComponentUse use) {
         components.add(use);
+    }
+
+    /** An exploration that only hits a limit cannot say why, but the cause that ended the composition often does. */
+    private Answer exploredAfter(NoVerdictException lost) {
+        try {
+            return explored();
+        } catch (CompletionException failure) {
+            if (lost.reason() == Reason.OVER_BUDGET
+                    && failure.getCause() instanceof NoVerdictException limit
+                    && (limit.reason() == Reason.STATE_LIMIT || limit.reason() == Reason.OUT_OF_MEMORY)) {
+                throw new NoVerdictException(limit.reason(), limit.getMessage() + "; " + lost.getMessage());
+            }
+            throw failure;
+        }
     }
 
     /** The spaces that the losing composition got to were still built or reused, and tell which modules changed. */

@@ -73,6 +73,16 @@ final class RaceTest {
                 .hasRootCauseMessage("grows");
     }
 
+    @Test
+    void anExplorationThatHitsALimitAlsoSaysWhyCompositionGaveUp() {
+        exploration.outcome().completeExceptionally(new NoVerdictException(Reason.STATE_LIMIT, "too many"));
+
+        assertThatThrownBy(() -> race.decide(_ -> {
+                    throw new NoVerdictException(Reason.OVER_BUDGET, "a place grows");
+                }))
+                .hasMessage("too many; a place grows");
+    }
+
     private static Answer pollThenAnswer(Budget budget, long statesKnown) {
         budget.poll(statesKnown);
         return COMPOSED;

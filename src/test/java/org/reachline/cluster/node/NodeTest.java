@@ -105,6 +105,15 @@ class NodeTest {
     }
 
     @Test
+    void theModuleThatNoJobHadBeforeIsNamed() {
+        String edited = Models.PUSHER.replace("Cylinder(5)", "Cylinder(41)");
+
+        Result.Complete result = complete(submit(Models.sources(edited), CheckOptions.DEFAULT));
+
+        assertThat(result.configurations().getLast().reuse().changed()).contains("Cylinder");
+    }
+
+    @Test
     void aBadModelIsInvalidAndAnUnknownJobIsSaidToBe() {
         assertThat(result(submit(Models.sources("module {"), CheckOptions.DEFAULT))
                         .status())

@@ -1,0 +1,29 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+final class DriverThreadsTest {
+    @Test
+    void theStepOfAnOlderJobOvertakesThoseOfNewerOnes() {
+        List<String> order = new ArrayList<>();
+        try (DriverThreads threads = new DriverThreads(1)) {
+            Executor oldest = threads.forNextJob();
+            Executor middle = threads.forNextJob();
+            Executor newest = threads.forNextJob();
+            CompletableFuture<Void> queued = new CompletableFuture<>();
+            oldest.execute(queued::join);
+            newest.execute(() -> order.add("newest"));
+            middle.execute(() -> order.add("middle"));
+            oldest.execute(() -> order.add("oldest"));
+            queued.complete(null);
+        }
+
+        assertThat(order).containsExactly("oldest", "middle", "newest");
+    }
+}

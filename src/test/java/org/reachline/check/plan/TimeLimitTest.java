@@ -1,0 +1,32 @@
+package org.reachline.check.plan;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.FakeExploration;
+import org.reachline.task.NoVerdictException;
+
+final class TimeLimitTest {
+    private final TimeLimit minuteAPoll =
+            new TimeLimit(new PlannedRun(() -> new FakeExploration(1)), Duration.ofMinutes(1)::toNanos, Long.MAX_VALUE);
+
+    @Test
+    void aCompositionThatFindsFewStatesEndsAfterTwoMinutes() {
+        minuteAPoll.poll(1_000);
+        minuteAPoll.poll(1_000);
+
+        assertThatThrownBy(() -> minuteAPoll.poll(1_000))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("180 s");
+    }
+
+    @Test
+    void aCompositionThatIsAheadOfExplorationGoesOn() {
+        for (int minute = 1; minute <= 60; minute++) {
+            long states = minute * 1_000_000_000L;
+            assertThatCode(() -> minuteAPoll.poll(states)).doesNotThrowAnyException();
+        }
+    }
+}

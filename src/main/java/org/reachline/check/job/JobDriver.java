@@ -44,6 +44,7 @@ final class JobDriver implements Job {
     private final Map<Set<Integer>, TaskRun> underWay = new ConcurrentHashMap<>();
 
     private volatile Work work = Work.NONE;
+private volatile boolean ranOutOfHeap;
 
     private JobDriver(JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
         this.label = label;
@@ -83,7 +84,9 @@ final class JobDriver implements Job {
         step(() -> finish(label.cancelled()));
     }
 
-    /** Takes in an event. Only the last of those that queue up is followed by a new plan. */
+    boolean ranOutOfHeap() { return ranOutOfHeap; }
+
+/** Takes in an event. Only the last of those that queue up is followed by a new plan. */
     private void step(Runnable event) {
         queuedSteps.incrementAndGet();
         steps.execute(() -> {
@@ -96,8 +99,7 @@ final class JobDriver implements Job {
                     List<Agenda.Item> items = agenda.plan();
                     conclude().ifPresentOrElse(this::finish, () -> pursue(items));
                 }
-            } catch (RuntimeException | Error failure) {
-                finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
+            } catch (RuntimeException | Error failure) { ranOutOfHeap = failure instanceof OutOfMemoryError; finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
             }
         });
     }

@@ -1,5 +1,7 @@
 package org.reachline.cluster.engine;
 
+import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Status;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -65,10 +67,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
                 age,
                 () -> ModelReader.parse(spec.unpack().sources()),
                 spec.options());
-        TaskRunner runner = new SharedRuns(new ClusterRunner(spec.id(), requests, planner, lookups));
+        ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, lookups);
         Executor steps = drivers.forNextJob();
-        job.begin(runner, steps);
-        return new Driver(job.result().thenApplyAsync(JobEnding::of, steps), job::cancel);
+        job.begin(new SharedRuns(runner), steps);
+        CompletableFuture<JobEnding> ending = job.result().thenApplyAsync(result -> { if (result.status() == Status.FAILED && (job.ranOutOfHeap() || runner.ranOutOfHeap())) { throw new OutOfMemoryError("Java heap space"); } return JobEnding.of(result); }, steps);
+return new Driver(ending, job::cancel);
     }
 
     @Override

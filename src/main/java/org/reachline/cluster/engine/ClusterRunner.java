@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.concurrent.Completions;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class ClusterRunner implements TaskRunner {
     private final Planner planner;
     private final Executor lookups;
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
+private volatile boolean ranOutOfHeap;
 
     ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this.job = job;
@@ -52,7 +54,7 @@ final class ClusterRunner implements TaskRunner {
                                 () -> run.ask(TaskSpec.of(
                                         task, options, scope, expectedStates(task, options), shapeOf(task, options))));
             } catch (RuntimeException | Error failure) {
-                run.answer.completeExceptionally(failure);
+                run.fail(failure);
             }
         });
         return run;
@@ -64,7 +66,10 @@ final class ClusterRunner implements TaskRunner {
                 + (options.reuse() ? options.method().name().hashCode() : 0);
     }
 
-    private long expectedStates(byte[] task, CheckOptions options) {
+    /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
+boolean ranOutOfHeap() { return ranOutOfHeap; }
+
+private long expectedStates(byte[] task, CheckOptions options) {
         if (!options.reuse()) {
             return 0;
         }
@@ -103,15 +108,16 @@ final class ClusterRunner implements TaskRunner {
                 var _ = requests.ask(task, confirmed)
                         .thenApplyAsync(ClusterRunner::answerOf, lookups)
                         .thenAccept(answer::complete)
-                        .exceptionally(failure -> {
-                            answer.completeExceptionally(failure);
+                        .exceptionally(failure -> { fail(failure);
                             return null;
                         });
             }
         }
 
-        @Override
-        public CompletableFuture<Answer> answer() {
+        void fail(Throwable failure) { if (Completions.unwrap(failure) instanceof OutOfMemoryError) { ranOutOfHeap = true; } answer.completeExceptionally(failure); }
+
+@Override
+public CompletableFuture<Answer> answer() {
             return answer;
         }
 

@@ -46,7 +46,10 @@ public sealed interface Report extends Message {
         }
     }
 
-    /** It was given this attempt in an earlier session. */
+    /** It could not drive a job, which may not be that job's doing. */
+record DriverFailed(String job, String cause) implements OfJob {}
+
+/** It was given this attempt in an earlier session. */
     record Running(AttemptSpec attempt) implements OfAttempt {
         @Override
         public int cargoBytes() {

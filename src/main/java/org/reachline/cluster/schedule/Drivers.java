@@ -1,5 +1,12 @@
 package org.reachline.cluster.schedule;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import org.reachline.cluster.protocol.Environment;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -14,7 +21,9 @@ import org.reachline.cluster.protocol.Order;
 
 /** The unfinished jobs, and which worker drives each. The owner with the fewest driven jobs goes first. */
 final class Drivers {
-    /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
+    private static final Logger LOG = LoggerFactory.getLogger(Drivers.class);
+
+/** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
     private static final int JOBS_PER_NODE = 16;
 
     /**
@@ -24,15 +33,22 @@ final class Drivers {
 
     private static final int MOST_LOST_DRIVERS = 30;
 
+/** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
+private static final long RETRY_ALONE_MILLIS = 3_000;
+
+
     private static final Comparator<Host> LEAST_BUSY =
             Comparator.<Host>comparingInt(host -> host.driven.size()).thenComparingInt(host -> -host.freeCores());
 
     private final JobLedger ledger;
+private final Environment environment;
     private final Map<String, Job> jobs = new LinkedHashMap<>();
     private final Map<String, Owner> owners = new LinkedHashMap<>();
-    private int undriven;
+    private final Map<Job, DriverFailures> failures = new HashMap<>();
+private final Map<Host, Long> reservedUntilMillis = new HashMap<>();
+private int undriven;
 
-    Drivers(JobLedger ledger) {
+Drivers(JobLedger ledger, Environment environment) {this.environment = environment;
         this.ledger = ledger;
     }
 
@@ -67,6 +83,7 @@ final class Drivers {
         job.owner.undriven.remove(job);
         undriven--;
         jobs.remove(job.id());
+failures.remove(job);
         if (--job.owner.jobs == 0) {
             owners.remove(job.entry.job().owner());
         }
@@ -78,26 +95,39 @@ final class Drivers {
                 .ifPresentOrElse(job -> assign(job, host), () -> host.send(new Order.DropJob(id)));
     }
 
-    void dispatch(List<Host> usable, long wallMillis) {
-        while (undriven > 0 && !usable.isEmpty()) {
+    void dispatch(Supplier<List<Host>> candidates) { reservedUntilMillis.values().removeIf(untilMillis -> untilMillis <= environment.nowMillis());
+if (undriven == 0) { return; }
+List<Host> usable = new ArrayList<>(candidates.get());
+reservedUntilMillis.keySet().forEach(usable::remove);
+while (undriven > 0 && !usable.isEmpty()) {
             Owner owner = owners.values().stream()
                     .filter(candidate -> !candidate.undriven.isEmpty())
                     .min(Comparator.<Owner>comparingInt(candidate -> candidate.drivenJobs)
                             .thenComparingLong(
                                     candidate -> candidate.undriven.getFirst().sequence()))
                     .orElseThrow();
-            Host host = leastBusy(usable);
+            Job job = owner.undriven.getFirst();
+DriverFailures failed = failures.get(job);
+Host host = failed == null ? leastBusy(usable) : Collections.min(usable, failed.bestFirst());
             if (host.driven.size() >= (owner.drivenJobs == 0 ? 2 * JOBS_PER_NODE : JOBS_PER_NODE)) {
                 return;
             }
-            Job job = owner.undriven.getFirst();
-            assign(job, host);
+            if (failed != null) { reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS); usable.remove(host); }
+assign(job, host);
             JobRecord record = job.entry.job();
-            host.send(new Order.Drive(ledger.spec(record), Math.max(0, wallMillis - record.submittedMillis())));
+            host.send(new Order.Drive(ledger.spec(record), Math.max(0, environment.wallMillis() - record.submittedMillis())));
         }
     }
 
-    /** Puts the jobs of a node that is gone at the front of their owners' queues. */
+    /** Takes a job from a driver that has broken down, and has it driven again unless it keeps doing that. */
+void fail(Job job, String cause) {
+Host host = requireNonNull(job.driver);
+LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
+if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host)) { host.send(new Order.DropJob(job.id())); unassign(job, host); }
+else { ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause); }
+}
+
+/** Puts the jobs of a node that is gone at the front of their owners' queues. */
     void lose(Host host) {
         for (Job job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);

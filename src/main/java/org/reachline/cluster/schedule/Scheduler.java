@@ -43,7 +43,7 @@ public final class Scheduler {
     public Scheduler(Lead lead) {
         this.lead = lead;
         fleet = new Fleet(lead.self().name());
-        drivers = new Drivers(lead.jobs());
+        drivers = new Drivers(lead.jobs(), lead.environment());
         runs = new Runs(lead.checkpoints(), waiting);
         attempts = new Attempts(lead, fleet, runs, waiting);
         dispatcher = new Dispatcher(fleet, waiting, attempts, arrivals);
@@ -102,7 +102,7 @@ public final class Scheduler {
         waiting.wake(now());
         if (!takingOver) {
             List<Host> usable = fleet.usable(now());
-            drivers.dispatch(fleet.offCatalog(usable), lead.environment().wallMillis());
+            drivers.dispatch(() -> fleet.offCatalog(usable));
             dispatcher.dispatch(usable, now());
             trials.start(usable, now());
         }
@@ -208,7 +208,8 @@ public final class Scheduler {
             }
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(runs::confirm);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
-            case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
+            case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
+case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }
     }
 

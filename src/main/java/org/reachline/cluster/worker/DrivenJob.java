@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.check.Failures;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -33,8 +34,7 @@ final class DrivenJob implements Engine.TaskRequests {
     void watch(Engine.Driver started) {
         driver = Optional.of(started);
         var _ = started.ending()
-                .thenAccept(ending -> whileDriven(() -> {
-                    ended = Optional.of(new Report.JobEnded(id, ending));
+                .whenComplete((ending, failure) -> whileDriven(() -> { ended = Optional.of(failure == null ? new Report.JobEnded(id, ending) : new Report.DriverFailed(id, Failures.describe(failure)));
                     ended.ifPresent(reports);
                 }));
     }

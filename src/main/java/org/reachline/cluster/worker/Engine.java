@@ -14,7 +14,7 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 
-/** Does a worker's real work, on threads of its own. No method blocks, and no future fails. */
+/** Does a worker's real work, on threads of its own. No method blocks. */
 public interface Engine {
     /** Starts to split a job into tasks and to join their answers. The time in its result includes its age so far. */
     Driver drive(JobSpec job, Duration age, TaskRequests requests);
@@ -35,10 +35,10 @@ public interface Engine {
 
     long freeDiskBytes();
 
-    /** A job being driven. */
+    /** A job being driven. Its ending fails if this node could not drive it, and another perhaps can. */
     record Driver(CompletableFuture<JobEnding> ending, Runnable cancel) {}
 
-    /** An attempt being coordinated. */
+    /** An attempt being coordinated. Its ending never fails. */
     interface Coordinator {
         CompletableFuture<TaskEnding> ending();
 

@@ -22,6 +22,11 @@ final class SimulatedNode {
     final Peer peer;
     final Set<String> storedRuns = new HashSet<>();
     boolean diskFull;
+
+/** The models that do not fit in its heap. */
+final Set<String> tooLarge = new HashSet<>();
+
+int drives;
     private final Simulation simulation;
     private final int threads;
     private Life life;

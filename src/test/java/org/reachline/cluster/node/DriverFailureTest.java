@@ -1,0 +1,46 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.task.CheckOptions;
+/** What becomes of a job whose driver runs out of heap. */
+class DriverFailureTest {
+    private static final long LIMIT_MILLIS = 60_000;
+
+    @Test
+    void itIsDrivenElsewhere() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.nodes.getLast().tooLarge.add("job-0");
+
+        SimulatedClient client = submit(cluster);
+        cluster.finish(LIMIT_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.nodes).extracting(node -> node.drives).containsExactly(1, 0, 0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void itFailsWithTheCauseIfItFitsNowhereAndTheOthersEnd(int nodes) {
+        Simulation cluster = Simulation.settled(nodes);
+        cluster.nodes.forEach(node -> node.tooLarge.add("job-0"));
+
+        SimulatedClient large = submit(cluster);
+        List<SimulatedClient> others = Stream.generate(() -> submit(cluster)).limit(10).toList();
+        cluster.finish(LIMIT_MILLIS);
+
+        assertThat(((Result.Unanswered) large.result()).error()).contains("out of memory: Java heap space");
+        assertThat(others).allMatch(client -> client.result().status() == Status.COMPLETE);
+        assertThat(cluster.nodes.stream().mapToInt(node -> node.drives).sum() - others.size()).isBetween(2, 5);
+    }
+
+    private static SimulatedClient submit(Simulation cluster) {
+        return cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(cluster.clients.size(), 1e5)));
+    }
+}

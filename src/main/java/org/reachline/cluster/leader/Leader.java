@@ -86,7 +86,8 @@ public final class Leader {
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             lead.jobs().forgetOldJobs();
-            sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes()));
+            // Store nodes that were chosen from the first workers to return would hold little of the store.
+if (scheduler.settled() || sessions.metNewProcess()) { sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes())); }
         }
     }
 

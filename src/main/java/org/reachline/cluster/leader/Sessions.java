@@ -40,7 +40,8 @@ final class Sessions {
     private final Map<String, Long> latestByNode = new HashMap<>();
     private final Set<Session> withNews = new LinkedHashSet<>();
     private final Patience patience = new Patience();
-    private Order.Directory directory = new Order.Directory(List.of(), List.of());
+    private Optional<Order.Directory> directory = Optional.empty();
+private boolean metNewProcess;
     private long lastNumber;
     private long lookedMillis;
 
@@ -93,7 +94,7 @@ final class Sessions {
             return;
         }
         Packet offer = new Packet.Offer(lead.self(), seek.session(), ++lastNumber);
-        if (seek.fromNewProcess()) {
+        if (seek.fromNewProcess()) { metNewProcess = true;
             environment.send(seek.worker(), offer);
         } else {
             sender.answer(offer);
@@ -120,10 +121,12 @@ final class Sessions {
         return !news.isEmpty();
     }
 
-    /** Tells every worker, and each that joins later, unless they know. */
+    /** Tells whether some worker has no directory from an earlier leader to go by. */
+boolean metNewProcess() { return metNewProcess; }
+
+/** Tells every worker, and each that joins later, unless they know. */
     void publish(Order.Directory latest) {
-        if (!latest.equals(directory)) {
-            directory = latest;
+        if (!directory.equals(Optional.of(latest))) { directory = Optional.of(latest);
             byNumber.values().forEach(session -> session.send(latest));
         }
     }
@@ -183,7 +186,7 @@ final class Sessions {
         Session session = new Session(hello.peer(), number, sender);
         latestByNode.put(node, number);
         byNumber.put(number, session);
-        session.send(directory);
+        directory.ifPresent(session::send);
         scheduler.join(hello, session::send);
         LOG.info("Node {} joined (threads: {}, memory: {} MiB)", node, hello.threads(), hello.memoryBytes() >> 20);
     }

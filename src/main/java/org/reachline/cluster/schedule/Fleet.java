@@ -32,10 +32,15 @@ final class Fleet {
 
     private static final int SPARES = 3;
 
+/** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
+private static final long USABLE_FOR_MILLIS = 100;
+
     private final String leader;
     private final SortedMap<String, Host> hosts = new TreeMap<>();
 
     private Set<String> catalog = Set.of();
+private List<Host> usable = List.of();
+private long usableUntilMillis = Long.MIN_VALUE;
 
     Fleet(String leader) {
         this.leader = leader;
@@ -53,11 +58,13 @@ final class Fleet {
     }
 
     void add(Host host) {
-        hosts.put(host.peer().name(), host);
+        usableUntilMillis = Long.MIN_VALUE;
+hosts.put(host.peer().name(), host);
     }
 
     Host remove(String name) {
-        return requireNonNull(hosts.remove(name));
+        usableUntilMillis = Long.MIN_VALUE;
+return requireNonNull(hosts.remove(name));
     }
 
     Optional<Host> find(String name) {
@@ -78,12 +85,10 @@ final class Fleet {
         return all().stream().filter(heardJustBefore(nowMillis)).toList();
     }
 
-    /** Returns those that should get work, in a steady order. */
-    List<Host> usable(long nowMillis) {
-        return withDisk().stream()
+    /** Returns those that should get work, in a steady order. One that has left is never among them. */
+    List<Host> usable(long nowMillis) { if (nowMillis >= usableUntilMillis) { usableUntilMillis = nowMillis + USABLE_FOR_MILLIS; usable = withDisk().stream()
                 .filter(heardJustBefore(nowMillis).and(this::works))
-                .sorted(Comparator.comparing(this::isMember))
-                .toList();
+                .sorted(Comparator.comparing(this::isMember)).toList(); } return usable;
     }
 
     /** Returns those whose disk has room, or all if none has. */
@@ -98,13 +103,13 @@ final class Fleet {
     }
 
     /** Picks nodes outside a group for copies of its checkpoints, from other machines if there are any. */
-    List<Peer> spares(List<Seat> seats, List<Host> usable, int turn) {
+    List<Peer> spares(List<Seat> seats, List<Host> candidates, int turn) {
         Set<Host> members = seats.stream().map(Seat::host).collect(Collectors.toSet());
         String machine = seats.getFirst().host().peer().machine();
         List<Peer> elsewhere = new ArrayList<>();
         List<Peer> nearby = new ArrayList<>();
-        for (int step = 0; step < usable.size() && elsewhere.size() < SPARES; step++) {
-            Host host = usable.get(Math.floorMod(turn + step, usable.size()));
+        for (int step = 0; step < candidates.size() && elsewhere.size() < SPARES; step++) {
+            Host host = candidates.get(Math.floorMod(turn + step, candidates.size()));
             if (!members.contains(host)) {
                 (host.peer().machine().equals(machine) ? nearby : elsewhere).add(host.peer());
             }

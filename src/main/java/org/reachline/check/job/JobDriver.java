@@ -44,7 +44,7 @@ final class JobDriver implements Job {
     private final Map<Set<Integer>, TaskRun> underWay = new ConcurrentHashMap<>();
 
     private volatile Work work = Work.NONE;
-private volatile boolean ranOutOfHeap;
+    private volatile boolean ranOutOfHeap;
 
     private JobDriver(JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
         this.label = label;
@@ -84,9 +84,11 @@ private volatile boolean ranOutOfHeap;
         step(() -> finish(label.cancelled()));
     }
 
-    boolean ranOutOfHeap() { return ranOutOfHeap; }
+    boolean ranOutOfHeap() {
+        return ranOutOfHeap;
+    }
 
-/** Takes in an event. Only the last of those that queue up is followed by a new plan. */
+    /** Takes in an event. Only the last of those that queue up is followed by a new plan. */
     private void step(Runnable event) {
         queuedSteps.incrementAndGet();
         steps.execute(() -> {
@@ -99,7 +101,9 @@ private volatile boolean ranOutOfHeap;
                     List<Agenda.Item> items = agenda.plan();
                     conclude().ifPresentOrElse(this::finish, () -> pursue(items));
                 }
-            } catch (RuntimeException | Error failure) { ranOutOfHeap = failure instanceof OutOfMemoryError; finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
+            } catch (RuntimeException | Error failure) {
+                ranOutOfHeap = failure instanceof OutOfMemoryError;
+                finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
             }
         });
     }

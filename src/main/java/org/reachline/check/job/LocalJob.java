@@ -26,7 +26,7 @@ public final class LocalJob implements Job {
     private volatile @Nullable JobDriver driver;
 
     private volatile Progress lastProgress = Progress.NONE;
-private volatile boolean ranOutOfHeap;
+    private volatile boolean ranOutOfHeap;
 
     /** Makes a job that was submitted {@code age} ago. */
     public LocalJob(String name, String id, Duration age, Supplier<ParsedModel> model, CheckOptions options) {
@@ -47,22 +47,25 @@ private volatile boolean ranOutOfHeap;
             var _ = result.thenRun(started::cancel);
             var _ = started.result().thenAccept(last -> {
                 lastProgress = started.progress();
-ranOutOfHeap = started.ranOutOfHeap();
+                ranOutOfHeap = started.ranOutOfHeap();
                 driver = null;
                 result.complete(last);
             });
         } catch (ModelException invalid) {
             result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
-        } catch (RuntimeException | Error failure) { ranOutOfHeap = failure instanceof OutOfMemoryError;
+        } catch (RuntimeException | Error failure) {
+            ranOutOfHeap = failure instanceof OutOfMemoryError;
             result.complete(label.unanswered(Status.FAILED, Failures.describe(failure)));
         }
     }
 
     /** Tells whether it has failed because the heap was full while it read its model or joined its answers. */
-public boolean ranOutOfHeap() { return ranOutOfHeap; }
+    public boolean ranOutOfHeap() {
+        return ranOutOfHeap;
+    }
 
-@Override
-public CompletableFuture<Result> result() {
+    @Override
+    public CompletableFuture<Result> result() {
         return result;
     }
 

@@ -1,16 +1,15 @@
 package org.reachline.cluster.engine;
 
-import java.util.concurrent.CompletableFuture;
-import org.reachline.check.Status;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.reachline.check.CanonicalTasks;
-import org.reachline.check.TaskRunner;
+import org.reachline.check.Status;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
@@ -70,8 +69,16 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, lookups);
         Executor steps = drivers.forNextJob();
         job.begin(new SharedRuns(runner), steps);
-        CompletableFuture<JobEnding> ending = job.result().thenApplyAsync(result -> { if (result.status() == Status.FAILED && (job.ranOutOfHeap() || runner.ranOutOfHeap())) { throw new OutOfMemoryError("Java heap space"); } return JobEnding.of(result); }, steps);
-return new Driver(ending, job::cancel);
+        CompletableFuture<JobEnding> ending = job.result()
+                .thenApplyAsync(
+                        result -> {
+                            if (result.status() == Status.FAILED && (job.ranOutOfHeap() || runner.ranOutOfHeap())) {
+                                throw new OutOfMemoryError("Java heap space");
+                            }
+                            return JobEnding.of(result);
+                        },
+                        steps);
+        return new Driver(ending, job::cancel);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.concurrent.Completions;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Arrays;
@@ -17,6 +16,7 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.concurrent.Completions;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -31,7 +31,7 @@ final class ClusterRunner implements TaskRunner {
     private final Planner planner;
     private final Executor lookups;
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
-private volatile boolean ranOutOfHeap;
+    private volatile boolean ranOutOfHeap;
 
     ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this.job = job;
@@ -67,9 +67,11 @@ private volatile boolean ranOutOfHeap;
     }
 
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
-boolean ranOutOfHeap() { return ranOutOfHeap; }
+    boolean ranOutOfHeap() {
+        return ranOutOfHeap;
+    }
 
-private long expectedStates(byte[] task, CheckOptions options) {
+    private long expectedStates(byte[] task, CheckOptions options) {
         if (!options.reuse()) {
             return 0;
         }
@@ -108,16 +110,22 @@ private long expectedStates(byte[] task, CheckOptions options) {
                 var _ = requests.ask(task, confirmed)
                         .thenApplyAsync(ClusterRunner::answerOf, lookups)
                         .thenAccept(answer::complete)
-                        .exceptionally(failure -> { fail(failure);
+                        .exceptionally(failure -> {
+                            fail(failure);
                             return null;
                         });
             }
         }
 
-        void fail(Throwable failure) { if (Completions.unwrap(failure) instanceof OutOfMemoryError) { ranOutOfHeap = true; } answer.completeExceptionally(failure); }
+        void fail(Throwable failure) {
+            if (Completions.unwrap(failure) instanceof OutOfMemoryError) {
+                ranOutOfHeap = true;
+            }
+            answer.completeExceptionally(failure);
+        }
 
-@Override
-public CompletableFuture<Answer> answer() {
+        @Override
+        public CompletableFuture<Answer> answer() {
             return answer;
         }
 

@@ -87,7 +87,9 @@ public final class Leader {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             lead.jobs().forgetOldJobs();
             // Store nodes that were chosen from the first workers to return would hold little of the store.
-if (scheduler.settled() || sessions.metNewProcess()) { sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes())); }
+            if (scheduler.settled() || sessions.metNewProcess()) {
+                sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes()));
+            }
         }
     }
 

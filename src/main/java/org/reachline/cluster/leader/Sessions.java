@@ -41,7 +41,7 @@ final class Sessions {
     private final Set<Session> withNews = new LinkedHashSet<>();
     private final Patience patience = new Patience();
     private Optional<Order.Directory> directory = Optional.empty();
-private boolean metNewProcess;
+    private boolean metNewProcess;
     private long lastNumber;
     private long lookedMillis;
 
@@ -94,7 +94,8 @@ private boolean metNewProcess;
             return;
         }
         Packet offer = new Packet.Offer(lead.self(), seek.session(), ++lastNumber);
-        if (seek.fromNewProcess()) { metNewProcess = true;
+        if (seek.fromNewProcess()) {
+            metNewProcess = true;
             environment.send(seek.worker(), offer);
         } else {
             sender.answer(offer);
@@ -122,11 +123,14 @@ private boolean metNewProcess;
     }
 
     /** Tells whether some worker has no directory from an earlier leader to go by. */
-boolean metNewProcess() { return metNewProcess; }
+    boolean metNewProcess() {
+        return metNewProcess;
+    }
 
-/** Tells every worker, and each that joins later, unless they know. */
+    /** Tells every worker, and each that joins later, unless they know. */
     void publish(Order.Directory latest) {
-        if (!directory.equals(Optional.of(latest))) { directory = Optional.of(latest);
+        if (!directory.equals(Optional.of(latest))) {
+            directory = Optional.of(latest);
             byNumber.values().forEach(session -> session.send(latest));
         }
     }

@@ -47,9 +47,9 @@ public sealed interface Report extends Message {
     }
 
     /** It could not drive a job, which may not be that job's doing. */
-record DriverFailed(String job, String cause) implements OfJob {}
+    record DriverFailed(String job, String cause) implements OfJob {}
 
-/** It was given this attempt in an earlier session. */
+    /** It was given this attempt in an earlier session. */
     record Running(AttemptSpec attempt) implements OfAttempt {
         @Override
         public int cargoBytes() {

@@ -3,6 +3,7 @@ package org.reachline.cluster.schedule;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+
 /**
  * The times that a job's driver broke down, usually because its node's heap was full. Other work may have filled it, so
  * the job is held to blame only if it keeps failing.
@@ -26,7 +27,8 @@ final class DriverFailures {
 
     /** Puts first the nodes that it has not failed on, then those with the most memory for each job. */
     Comparator<Host> bestFirst() {
-        return Comparator.<Host, Boolean>comparing(host -> nodes.contains(host.peer().name()))
+        return Comparator.<Host, Boolean>comparing(
+                        host -> nodes.contains(host.peer().name()))
                 .thenComparingLong(host -> -host.memoryBytes() / (1 + host.driven.size() + host.attempts.size()));
     }
 }

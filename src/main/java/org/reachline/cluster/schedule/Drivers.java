@@ -1,29 +1,30 @@
 package org.reachline.cluster.schedule;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
-import org.reachline.cluster.protocol.Environment;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The unfinished jobs, and which worker drives each. The owner with the fewest driven jobs goes first. */
 final class Drivers {
     private static final Logger LOG = LoggerFactory.getLogger(Drivers.class);
 
-/** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
+    /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
     private static final int JOBS_PER_NODE = 16;
 
     /**
@@ -33,22 +34,22 @@ final class Drivers {
 
     private static final int MOST_LOST_DRIVERS = 30;
 
-/** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
-private static final long RETRY_ALONE_MILLIS = 3_000;
-
+    /** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
+    private static final long RETRY_ALONE_MILLIS = 3_000;
 
     private static final Comparator<Host> LEAST_BUSY =
             Comparator.<Host>comparingInt(host -> host.driven.size()).thenComparingInt(host -> -host.freeCores());
 
     private final JobLedger ledger;
-private final Environment environment;
+    private final Environment environment;
     private final Map<String, Job> jobs = new LinkedHashMap<>();
     private final Map<String, Owner> owners = new LinkedHashMap<>();
     private final Map<Job, DriverFailures> failures = new HashMap<>();
-private final Map<Host, Long> reservedUntilMillis = new HashMap<>();
-private int undriven;
+    private final Map<Host, Long> reservedUntilMillis = new HashMap<>();
+    private int undriven;
 
-Drivers(JobLedger ledger, Environment environment) {this.environment = environment;
+    Drivers(JobLedger ledger, Environment environment) {
+        this.environment = environment;
         this.ledger = ledger;
     }
 
@@ -83,7 +84,7 @@ Drivers(JobLedger ledger, Environment environment) {this.environment = environme
         job.owner.undriven.remove(job);
         undriven--;
         jobs.remove(job.id());
-failures.remove(job);
+        failures.remove(job);
         if (--job.owner.jobs == 0) {
             owners.remove(job.entry.job().owner());
         }
@@ -95,11 +96,14 @@ failures.remove(job);
                 .ifPresentOrElse(job -> assign(job, host), () -> host.send(new Order.DropJob(id)));
     }
 
-    void dispatch(Supplier<List<Host>> candidates) { reservedUntilMillis.values().removeIf(untilMillis -> untilMillis <= environment.nowMillis());
-if (undriven == 0) { return; }
-List<Host> usable = new ArrayList<>(candidates.get());
-reservedUntilMillis.keySet().forEach(usable::remove);
-while (undriven > 0 && !usable.isEmpty()) {
+    void dispatch(Supplier<List<Host>> candidates) {
+        reservedUntilMillis.values().removeIf(untilMillis -> untilMillis <= environment.nowMillis());
+        if (undriven == 0) {
+            return;
+        }
+        List<Host> usable = new ArrayList<>(candidates.get());
+        reservedUntilMillis.keySet().forEach(usable::remove);
+        while (undriven > 0 && !usable.isEmpty()) {
             Owner owner = owners.values().stream()
                     .filter(candidate -> !candidate.undriven.isEmpty())
                     .min(Comparator.<Owner>comparingInt(candidate -> candidate.drivenJobs)
@@ -107,27 +111,35 @@ while (undriven > 0 && !usable.isEmpty()) {
                                     candidate -> candidate.undriven.getFirst().sequence()))
                     .orElseThrow();
             Job job = owner.undriven.getFirst();
-DriverFailures failed = failures.get(job);
-Host host = failed == null ? leastBusy(usable) : Collections.min(usable, failed.bestFirst());
+            DriverFailures failed = failures.get(job);
+            Host host = failed == null ? leastBusy(usable) : Collections.min(usable, failed.bestFirst());
             if (host.driven.size() >= (owner.drivenJobs == 0 ? 2 * JOBS_PER_NODE : JOBS_PER_NODE)) {
                 return;
             }
-            if (failed != null) { reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS); usable.remove(host); }
-assign(job, host);
+            if (failed != null) {
+                reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS);
+                usable.remove(host);
+            }
+            assign(job, host);
             JobRecord record = job.entry.job();
-            host.send(new Order.Drive(ledger.spec(record), Math.max(0, environment.wallMillis() - record.submittedMillis())));
+            host.send(new Order.Drive(
+                    ledger.spec(record), Math.max(0, environment.wallMillis() - record.submittedMillis())));
         }
     }
 
     /** Takes a job from a driver that has broken down, and has it driven again unless it keeps doing that. */
-void fail(Job job, String cause) {
-Host host = requireNonNull(job.driver);
-LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
-if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host)) { host.send(new Order.DropJob(job.id())); unassign(job, host); }
-else { ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause); }
-}
+    void fail(Job job, String cause) {
+        Host host = requireNonNull(job.driver);
+        LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
+        if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host)) {
+            host.send(new Order.DropJob(job.id()));
+            unassign(job, host);
+        } else {
+            ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause);
+        }
+    }
 
-/** Puts the jobs of a node that is gone at the front of their owners' queues. */
+    /** Puts the jobs of a node that is gone at the front of their owners' queues. */
     void lose(Host host) {
         for (Job job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);

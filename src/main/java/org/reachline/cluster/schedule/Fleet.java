@@ -32,15 +32,15 @@ final class Fleet {
 
     private static final int SPARES = 3;
 
-/** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
-private static final long USABLE_FOR_MILLIS = 100;
+    /** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
+    private static final long USABLE_FOR_MILLIS = 100;
 
     private final String leader;
     private final SortedMap<String, Host> hosts = new TreeMap<>();
 
     private Set<String> catalog = Set.of();
-private List<Host> usable = List.of();
-private long usableUntilMillis = Long.MIN_VALUE;
+    private List<Host> usable = List.of();
+    private long usableUntilMillis = Long.MIN_VALUE;
 
     Fleet(String leader) {
         this.leader = leader;
@@ -59,12 +59,12 @@ private long usableUntilMillis = Long.MIN_VALUE;
 
     void add(Host host) {
         usableUntilMillis = Long.MIN_VALUE;
-hosts.put(host.peer().name(), host);
+        hosts.put(host.peer().name(), host);
     }
 
     Host remove(String name) {
         usableUntilMillis = Long.MIN_VALUE;
-return requireNonNull(hosts.remove(name));
+        return requireNonNull(hosts.remove(name));
     }
 
     Optional<Host> find(String name) {
@@ -86,9 +86,15 @@ return requireNonNull(hosts.remove(name));
     }
 
     /** Returns those that should get work, in a steady order. One that has left is never among them. */
-    List<Host> usable(long nowMillis) { if (nowMillis >= usableUntilMillis) { usableUntilMillis = nowMillis + USABLE_FOR_MILLIS; usable = withDisk().stream()
-                .filter(heardJustBefore(nowMillis).and(this::works))
-                .sorted(Comparator.comparing(this::isMember)).toList(); } return usable;
+    List<Host> usable(long nowMillis) {
+        if (nowMillis >= usableUntilMillis) {
+            usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
+            usable = withDisk().stream()
+                    .filter(heardJustBefore(nowMillis).and(this::works))
+                    .sorted(Comparator.comparing(this::isMember))
+                    .toList();
+        }
+        return usable;
     }
 
     /** Returns those whose disk has room, or all if none has. */

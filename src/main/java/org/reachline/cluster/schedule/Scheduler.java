@@ -209,7 +209,7 @@ public final class Scheduler {
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(runs::confirm);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
-case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
+            case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }
     }
 

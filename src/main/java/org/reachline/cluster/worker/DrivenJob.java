@@ -1,6 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.check.Failures;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
@@ -34,7 +34,11 @@ final class DrivenJob implements Engine.TaskRequests {
     void watch(Engine.Driver started) {
         driver = Optional.of(started);
         var _ = started.ending()
-                .whenComplete((ending, failure) -> whileDriven(() -> { ended = Optional.of(failure == null ? new Report.JobEnded(id, ending) : new Report.DriverFailed(id, Failures.describe(failure)));
+                .whenComplete((ending, failure) -> whileDriven(() -> {
+                    ended = Optional.of(
+                            failure == null
+                                    ? new Report.JobEnded(id, ending)
+                                    : new Report.DriverFailed(id, Failures.describe(failure)));
                     ended.ifPresent(reports);
                 }));
     }

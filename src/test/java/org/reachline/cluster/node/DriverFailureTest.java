@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.task.CheckOptions;
+
 /** What becomes of a job whose driver runs out of heap. */
 class DriverFailureTest {
     private static final long LIMIT_MILLIS = 60_000;
@@ -32,12 +34,14 @@ class DriverFailureTest {
         cluster.nodes.forEach(node -> node.tooLarge.add("job-0"));
 
         SimulatedClient large = submit(cluster);
-        List<SimulatedClient> others = Stream.generate(() -> submit(cluster)).limit(10).toList();
+        List<SimulatedClient> others =
+                Stream.generate(() -> submit(cluster)).limit(10).toList();
         cluster.finish(LIMIT_MILLIS);
 
         assertThat(((Result.Unanswered) large.result()).error()).contains("out of memory: Java heap space");
         assertThat(others).allMatch(client -> client.result().status() == Status.COMPLETE);
-        assertThat(cluster.nodes.stream().mapToInt(node -> node.drives).sum() - others.size()).isBetween(2, 5);
+        assertThat(cluster.nodes.stream().mapToInt(node -> node.drives).sum() - others.size())
+                .isBetween(2, 5);
     }
 
     private static SimulatedClient submit(Simulation cluster) {

@@ -31,8 +31,11 @@ final class SimulatedEngine implements Engine {
     }
 
     @Override
-    public Driver drive(JobSpec job, Duration age, TaskRequests requests) { life.node().drives++;
-if (life.node().tooLarge.contains(job.model())) { return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {}); }
+    public Driver drive(JobSpec job, Duration age, TaskRequests requests) {
+        life.node().drives++;
+        if (life.node().tooLarge.contains(job.model())) {
+            return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
+        }
         List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
         for (SimulatedTask task : job.files().get(job.main()).unpack(SimulatedTask[].class)) {
             TaskSpec spec = TaskSpec.of(

@@ -23,10 +23,10 @@ final class SimulatedNode {
     final Set<String> storedRuns = new HashSet<>();
     boolean diskFull;
 
-/** The models that do not fit in its heap. */
-final Set<String> tooLarge = new HashSet<>();
+    /** The models that do not fit in its heap. */
+    final Set<String> tooLarge = new HashSet<>();
 
-int drives;
+    int drives;
     private final Simulation simulation;
     private final int threads;
     private Life life;

@@ -209,6 +209,19 @@
                   <outputDirectory>${project.build.directory}/copy/lib</outputDirectory>
                 </configuration>
               </execution>
+              <!-- Else each start unpacks these into the temporary folder, which may be full or forbid running them. -->
+              <execution>
+                <id>native-libraries</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>zstd-jni,netty-tcnative-boringssl-static</includeArtifactIds>
+                  <includes>linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
+                  <outputDirectory>${project.build.directory}/copy/lib/native</outputDirectory>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

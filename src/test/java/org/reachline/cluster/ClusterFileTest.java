@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.transport.Peer;
 
@@ -33,5 +34,19 @@ class ClusterFileTest {
         assertThatThrownBy(() -> ClusterFile.read(file))
                 .hasMessage(file + " is not a Reachline connection file")
                 .hasNoCause();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void aFileThatRootRewritesThroughALinkKeepsItsPlaceAndOwner(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("of-the-node.json");
+        CLUSTER.write(file);
+        Files.setAttribute(file, "unix:uid", 4711);
+        ClusterFile changed = CLUSTER.withCatalog(List.of(new Peer("new", "localhost", 1, "")));
+
+        changed.write(Files.createSymbolicLink(folder.resolve("link.json"), file));
+
+        assertThat(ClusterFile.read(file).catalog()).isEqualTo(changed.catalog());
+        assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(4711);
     }
 }

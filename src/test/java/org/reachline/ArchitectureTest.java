@@ -38,6 +38,7 @@ class ArchitectureTest {
             "export",
             "web",
             "generate",
+            "warmup",
             "bench",
             "cli");
 

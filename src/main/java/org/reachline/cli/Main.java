@@ -43,7 +43,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        WarmUp.start(System.getProperty("reachline.role", ""));
+        Preloading.start(System.getProperty("reachline.role", ""));
         System.exit(run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments));
     }
 

@@ -17,6 +17,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.transport.Peer;
+import org.reachline.warmup.WarmUp;
 import org.reachline.web.ApiServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class NodeCommand implements Callable<Integer> {
 
     private static final String LOG_LEVEL = "org.slf4j.simpleLogger.log.org.reachline";
     private static final int HIGHEST_PORT = 65_534;
+    private static final long LEAST_BYTES_TO_WARM_UP = 1 << 30;
 
     @Mixin
     private Connection connection;
@@ -80,6 +82,13 @@ final class NodeCommand implements Callable<Integer> {
             description = "How long ended jobs are kept. Default: ${DEFAULT-VALUE}.")
     private double retentionDays = 30;
 
+    @Option(
+            names = "--warm-up",
+            negatable = true,
+            description =
+                    "Check generated models while idle, so that the first job finds its code compiled. Default: yes, if the node listens beyond loopback and has at least 1g of memory.")
+    private @Nullable Boolean warmUp;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFile cluster = connection.read();
@@ -91,7 +100,8 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config =
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), retention);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
-        try (Node node = Node.start(config)) {
+        try (Node node = Node.start(config);
+                var _ = warmsUp(config) ? WarmUp.start(data.resolve("warm-up"), node::idle) : null) {
             log.info(
                     "{} listens on {}:{}, with {} threads and {} MiB",
                     self.name(),
@@ -107,6 +117,14 @@ final class NodeCommand implements Callable<Integer> {
             }
         }
         return ExitCode.CLEAN;
+    }
+
+    /** Nodes on loopback or with little memory share their machine, and would slow each other. */
+    private boolean warmsUp(NodeConfig config) {
+        InetAddress address = new InetSocketAddress(config.listenHost(), 0).getAddress();
+        boolean ownMachine =
+                address != null && !address.isLoopbackAddress() && config.memoryBytes() >= LEAST_BYTES_TO_WARM_UP;
+        return Objects.requireNonNullElse(warmUp, ownMachine);
     }
 
     private Peer self(ClusterFile cluster) throws IOException {

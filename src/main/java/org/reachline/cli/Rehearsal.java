@@ -6,9 +6,7 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +17,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.transport.Peer;
+import org.reachline.warmup.Loopback;
 import org.reachline.web.ApiServer;
 
 /**
@@ -26,7 +25,6 @@ import org.reachline.web.ApiServer;
  * role are to find ready. The node and the client are played side by side, and meet in their folder.
  */
 public final class Rehearsal {
-    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final long MEMORY_BYTES = 256 << 20;
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
     private static final Duration POLL = Duration.ofMillis(50);
@@ -80,7 +78,7 @@ public final class Rehearsal {
     /** Takes the role, and a folder that the caller deletes. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Rehearsal rehearsal = new Rehearsal(Path.of(arguments[1]));
-        WarmUp.start(arguments[0]);
+        Preloading.start(arguments[0]);
         switch (arguments[0]) {
             case "local" -> rehearsal.check("local", "--cluster=", "--data=" + rehearsal.folder.resolve("data"));
             case "client" -> rehearsal.playClient();
@@ -92,14 +90,14 @@ public final class Rehearsal {
 
     private void playNode() throws IOException, InterruptedException {
         run("node");
-        Peer self = new Peer("rehearsal", LOOPBACK.getHostAddress(), freePort(), "here");
+        Peer self = Loopback.peer("rehearsal");
         ClusterFile cluster = ClusterFile.create(List.of(self));
         Path data = folder.resolve("node");
         Node.formCatalog(cluster, data);
         try (Node node = Node.start(
                         new NodeConfig(cluster, self, self.host(), data, 2, MEMORY_BYTES, Duration.ofDays(1)));
                 ApiServer server =
-                        new ApiServer(node.jobs(), cluster.credentials(), new InetSocketAddress(LOOPBACK, 0))) {
+                        new ApiServer(node.jobs(), cluster.credentials(), new InetSocketAddress(self.host(), 0))) {
             Peer forClients = new Peer(self.name(), self.host(), server.port() - 1, self.machine());
             cluster.withCatalog(List.of(forClients)).write(clusterFile);
             await(clientDone);
@@ -140,12 +138,6 @@ public final class Rehearsal {
     private void await(Path file) throws InterruptedException {
         for (Stopwatch watch = Stopwatch.createStarted(); !Files.exists(file); Thread.sleep(POLL)) {
             checkState(Files.exists(folder) && watch.elapsed().compareTo(LONGEST_WAIT) < 0, "%s did not appear", file);
-        }
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, LOOPBACK)) {
-            return socket.getLocalPort();
         }
     }
 }

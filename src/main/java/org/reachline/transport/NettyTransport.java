@@ -53,6 +53,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 new Peer("caller", loopback.getHostAddress(), 0, ""), new InetSocketAddress(loopback, 0), credentials);
     }
 
+    /** Returns a transport that uses TLS on loopback too. */
+    public static NettyTransport alwaysEncrypted(Peer self, Credentials credentials) throws IOException {
+        return new NettyTransport(self, new InetSocketAddress(self.host(), self.port()), credentials, _ -> false);
+    }
+
     @Override
     public Peer self() {
         return self;

@@ -39,6 +39,7 @@ public final class Node implements AutoCloseable {
 
     private final Closer parts;
     private final CatalogMember catalog;
+    private final Worker worker;
     private final JobService jobs;
     private volatile boolean closed;
 
@@ -58,7 +59,7 @@ public final class Node implements AutoCloseable {
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         EventLoop loop = own(new EventLoop(transport));
         Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes());
-        Worker worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
+        worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
         Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT.withRetention(config.retention()));
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
@@ -96,6 +97,11 @@ public final class Node implements AutoCloseable {
     /** Returns the cluster's jobs. Only a catalog member can reach them. */
     public JobService jobs() {
         return jobs;
+    }
+
+    /** Whether this node has no part in any job, nor in the catalog. */
+    public boolean idle() {
+        return worker.idle() && !catalog.isMember();
     }
 
     /** Completes when this node is a member of the catalog, which for most nodes is never. */

@@ -32,6 +32,7 @@ public final class Worker {
     private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
     private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
     private long holdingAtMillis = Long.MIN_VALUE;
+    private volatile boolean holdsWork;
 
     /** The seed differs at each start of the node. */
     public Worker(Report.Hello hello, List<Peer> catalogMembers, long seed, Engine engine, Environment environment) {
@@ -44,6 +45,11 @@ public final class Worker {
     /** Returns the leader that this worker hears, if any. */
     public Optional<Peer> leader() {
         return uplink.leader();
+    }
+
+    /** Whether the node neither drives, coordinates nor explores anything. Any thread may ask. */
+    public boolean idle() {
+        return !holdsWork && engine.usedMemoryBytes() == 0;
     }
 
     public void receive(Packet.Referral referral) {
@@ -68,6 +74,7 @@ public final class Worker {
 
     /** Sends the new reports, or a heartbeat if one is due. */
     public void flush() {
+        holdsWork = !jobs.isEmpty() || !attempts.isEmpty();
         if (environment.nowMillis() >= holdingAtMillis && leader().isPresent()) {
             holdingAtMillis = environment.nowMillis() + HOLDING_MILLIS;
             List<String> runs = engine.storedRuns().stream().sorted().toList();

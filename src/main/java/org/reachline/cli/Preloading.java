@@ -11,8 +11,8 @@ import org.reachline.web.ClusterClient;
  * Sets up what a short command is about to need, on other processors, while its arguments are still being parsed.
  * Nothing depends on it: it only fills caches.
  */
-final class WarmUp {
-    private WarmUp() {}
+final class Preloading {
+    private Preloading() {}
 
     /** Takes the role that the launcher has given this process. */
     static void start(String role) {
@@ -21,10 +21,10 @@ final class WarmUp {
         }
         List<Runnable> chores = switch (role) {
             case "local" -> List.of(() -> Cbor.prepare(Outcome.class), () -> Json.prepare(Result.Complete.class));
-            case "client" -> List.of(ClusterClient::prepare, WarmUp::prepareClientJson);
+            case "client" -> List.of(ClusterClient::prepare, Preloading::prepareClientJson);
             default -> List.of();
         };
-        chores.forEach(Thread.ofPlatform().daemon().name("warm-up")::start);
+        chores.forEach(Thread.ofPlatform().daemon().name("preload")::start);
     }
 
     private static void prepareClientJson() {

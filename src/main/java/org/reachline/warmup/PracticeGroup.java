@@ -56,6 +56,7 @@ final class PracticeGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        tasks.withdrawAll();
         parts.close();
     }
 

@@ -61,6 +61,11 @@ final class PracticeTasks implements Engine.TaskRequests {
         Optional.ofNullable(running.get(run)).ifPresent(Engine.Coordinator::cancel);
     }
 
+    synchronized void withdrawAll() {
+        wanted.clear();
+        List.copyOf(running.values()).forEach(Engine.Coordinator::cancel);
+    }
+
     private synchronized CompletableFuture<TaskEnding> attempt(TaskSpec task) {
         if (!wanted.remove(task.run())) {
             return CompletableFuture.completedFuture(new TaskEnding.Interrupted("withdrawn"));

@@ -9,25 +9,24 @@ import java.util.stream.IntStream;
 
 /** A place/transition net of separate rings of places, around each of which some tokens travel. */
 record RingNet(int rings, int placesPerRing, int tokensPerRing) implements Exercise.Models {
-    private static final String NET = """
-            <pnml><net id="net" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="page">
-            %s</page></net></pnml>
-            """;
-    private static final String STEP = """
-            <place id="p%1$d"><initialMarking><text>%3$d</text></initialMarking></place><transition id="t%1$d"/>
-            <arc id="from%1$d" source="p%1$d" target="t%1$d"/><arc id="to%1$d" source="t%1$d" target="p%2$d"/>
-            """;
 
     @Override
     public List<Path> writeTo(Path folder) throws IOException {
         String steps =
                 IntStream.range(0, rings * placesPerRing).mapToObj(this::step).collect(Collectors.joining());
+        String net = """
+            <pnml><net id="net" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="page">
+            %s</page></net></pnml>
+            """.formatted(steps);
         Path file = Files.createDirectories(folder).resolve("rings.pnml");
-        return List.of(Files.writeString(file, NET.formatted(steps)));
+        return List.of(Files.writeString(file, net));
     }
 
     private String step(int place) {
         int first = place - place % placesPerRing;
-        return STEP.formatted(place, first + (place + 1) % placesPerRing, place == first ? tokensPerRing : 0);
+        return """
+            <place id="p%1$d"><initialMarking><text>%3$d</text></initialMarking></place><transition id="t%1$d"/>
+            <arc id="from%1$d" source="p%1$d" target="t%1$d"/><arc id="to%1$d" source="t%1$d" target="p%2$d"/>
+            """.formatted(place, first + (place + 1) % placesPerRing, place == first ? tokensPerRing : 0);
     }
 }

@@ -104,6 +104,8 @@ public final class WarmUp implements AutoCloseable {
         while (!job.ending().isDone()) {
             if (!idle.getAsBoolean()) {
                 job.cancel().run();
+                // The step under way must end before its engine does.
+                job.ending().join();
                 return false;
             }
             Thread.sleep(POLL);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.reachline.cluster.protocol.Channel;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Heartbeats;
@@ -45,34 +44,6 @@ final class Sessions {
     private long lastNumber;
     private long lookedMillis;
 
-    private final class Session {
-        final Peer peer;
-        final Channel<Order> channel;
-        long heardMillis = environment.nowMillis();
-        /** The way that the worker was last heard by. */
-        Sender sender;
-        /** The pace that the worker was last told, and so expects. */
-        Heartbeats told = Heartbeats.BRISK;
-
-        Session(Peer peer, long number, Sender sender) {
-            this.sender = sender;
-            this.peer = peer;
-            this.channel = new Channel<>(number);
-        }
-
-        void send(Order order) {
-            channel.send(order);
-            withNews.add(this);
-        }
-
-        void flush() {
-            channel.flush(environment.nowMillis(), told.leaderMillis(), frame -> {
-                told = pace();
-                sender.answer(new Packet.Orders(frame, told));
-            });
-        }
-    }
-
     Sessions(Lead lead, Scheduler scheduler) {
         this.lead = lead;
         this.environment = lead.environment();
@@ -85,7 +56,7 @@ final class Sessions {
     void offer(Packet.Seek seek, Sender sender) {
         Session held = byNumber.get(seek.session());
         if (held != null) {
-            held.sender = sender;
+            held.reachBy(sender);
             return;
         }
         Optional<Peer> namesake = namesake(seek.worker());
@@ -113,12 +84,11 @@ final class Sessions {
             sender.answer(new Packet.Referral(lead.self()));
             return false;
         }
-        session.sender = sender;
-        patience.heardAfter(
-                environment.nowMillis() - session.heardMillis - pace().slackMillis(), environment.nowMillis());
-        session.heardMillis = environment.nowMillis();
-        List<Report> news = session.channel.receive(frame, environment.nowMillis());
-        scheduler.hear(session.peer.name(), reports.vitals(), news);
+        long nowMillis = environment.nowMillis();
+        patience.heardAfter(session.silenceMillis(nowMillis) - pace().slackMillis(), nowMillis);
+        session.reachBy(sender);
+        List<Report> news = session.receive(frame, nowMillis);
+        scheduler.hear(session.peer().name(), reports.vitals(), news);
         return !news.isEmpty();
     }
 
@@ -131,15 +101,15 @@ final class Sessions {
     void publish(Order.Directory latest) {
         if (!directory.equals(Optional.of(latest))) {
             directory = Optional.of(latest);
-            byNumber.values().forEach(session -> session.send(latest));
+            byNumber.values().forEach(session -> send(session, latest));
         }
     }
 
     /** Sends the new orders. */
     void flush() {
         withNews.stream()
-                .filter(session -> byNumber.containsKey(session.channel.session()))
-                .forEach(Session::flush);
+                .filter(session -> byNumber.containsKey(session.number()))
+                .forEach(session -> session.flush(pace(), environment.nowMillis()));
         withNews.clear();
     }
 
@@ -149,16 +119,19 @@ final class Sessions {
         long gapMillis = nowMillis - lookedMillis;
         lookedMillis = nowMillis;
         if (gapMillis > STALL_MILLIS) {
-            byNumber.values()
-                    .forEach(session -> session.heardMillis = Math.min(nowMillis, session.heardMillis + gapMillis));
+            byNumber.values().forEach(session -> session.excuse(gapMillis, nowMillis));
         }
         Heartbeats pace = pace();
         int quiet = silentFor(pace.quietMillis()).size();
-
         for (Session session : silentFor(patience.millis(quiet, byNumber.size()) + pace.slackMillis())) {
-            close(session, "silent for " + (nowMillis - session.heardMillis) + " ms");
+            close(session, "silent for " + session.silenceMillis(nowMillis) + " ms");
         }
-        byNumber.values().forEach(Session::flush);
+        byNumber.values().forEach(session -> session.flush(pace, nowMillis));
+    }
+
+    private void send(Session session, Order order) {
+        session.send(order);
+        withNews.add(session);
     }
 
     private Heartbeats pace() {
@@ -169,14 +142,14 @@ final class Sessions {
     private Optional<Peer> namesake(Peer worker) {
         return Optional.ofNullable(latestByNode.get(worker.name()))
                 .map(byNumber::get)
-                .map(session -> session.peer)
+                .map(Session::peer)
                 .filter(holder -> !holder.host().equals(worker.host()) || holder.port() != worker.port());
     }
 
     private List<Session> silentFor(long millis) {
         long nowMillis = environment.nowMillis();
         return byNumber.values().stream()
-                .filter(session -> nowMillis - session.heardMillis >= millis)
+                .filter(session -> session.silenceMillis(nowMillis) >= millis)
                 .toList();
     }
 
@@ -187,18 +160,18 @@ final class Sessions {
             return;
         }
         Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
-        Session session = new Session(hello.peer(), number, sender);
+        Session session = new Session(hello.peer(), number, sender, environment.nowMillis());
         latestByNode.put(node, number);
         byNumber.put(number, session);
-        directory.ifPresent(session::send);
-        scheduler.join(hello, session::send);
+        directory.ifPresent(known -> send(session, known));
+        scheduler.join(hello, order -> send(session, order));
         LOG.info("Node {} joined (threads: {}, memory: {} MiB)", node, hello.threads(), hello.memoryBytes() >> 20);
     }
 
     private void close(Session session, String cause) {
-        LOG.warn("Node {} is lost: {}", session.peer.name(), cause);
+        LOG.warn("Node {} is lost: {}", session.peer().name(), cause);
         lead.meters().counter("reachline.nodes.lost").increment();
-        byNumber.remove(session.channel.session());
-        scheduler.leave(session.peer.name());
+        byNumber.remove(session.number());
+        scheduler.leave(session.peer().name());
     }
 }

@@ -1,0 +1,68 @@
+package org.reachline.cluster.leader;
+
+import java.util.List;
+import org.reachline.cluster.protocol.Channel;
+import org.reachline.cluster.protocol.Frame;
+import org.reachline.cluster.protocol.Heartbeats;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Sender;
+import org.reachline.transport.Peer;
+
+/** The leader's end of one worker's session. It speaks by the way that it last heard the worker. One thread uses it. */
+final class Session {
+    private final Peer peer;
+    private final Channel<Order> channel;
+    private Sender sender;
+    private long heardMillis;
+
+    /** The pace that the worker was last told, and so expects. */
+    private Heartbeats told = Heartbeats.BRISK;
+
+    Session(Peer peer, long number, Sender sender, long nowMillis) {
+        this.peer = peer;
+        this.channel = new Channel<>(number);
+        this.sender = sender;
+        this.heardMillis = nowMillis;
+    }
+
+    Peer peer() {
+        return peer;
+    }
+
+    long number() {
+        return channel.session();
+    }
+
+    long silenceMillis(long nowMillis) {
+        return nowMillis - heardMillis;
+    }
+
+    /** Takes some time off the worker's silence. */
+    void excuse(long millis, long nowMillis) {
+        heardMillis = Math.min(nowMillis, heardMillis + millis);
+    }
+
+    void reachBy(Sender latest) {
+        sender = latest;
+    }
+
+    /** Takes a frame, and returns the reports that are new. */
+    List<Report> receive(Frame<Report> frame, long nowMillis) {
+        heardMillis = nowMillis;
+        return channel.receive(frame, nowMillis);
+    }
+
+    /** Queues an order for the next {@link #flush}. */
+    void send(Order order) {
+        channel.send(order);
+    }
+
+    void flush(Heartbeats pace, long nowMillis) {
+        channel.flush(nowMillis, told.leaderMillis(), frame -> {
+            told = pace;
+            sender.answer(new Packet.Orders(frame, pace));
+        });
+    }
+}

@@ -11,10 +11,13 @@ import org.reachline.task.MemoryPool;
  * <p>A key times the number of slots splits into a home slot and a remainder. A slot holds the distance from home plus
  * one, above the inverted remainder, and then the key's tail: the words of a state after its first. Slots stay sorted
  * by key, so a search stops at the first smaller value (an empty slot is 0), and doubling is one sequential pass.
+ *
+ * <p>A search is the address of a slot and the head that its key would have there. Heads only move away from their
+ * homes, so a search that has passed only smaller keys stays valid while others are added.
  */
 final class QuotientTable implements AutoCloseable {
     // At a load of 0.8, a distance of 127 has a probability below 2^-80.
-    private static final int DISTANCE_BITS = 7;
+    static final int DISTANCE_BITS = 7;
     private static final int SPARE_SLOTS = 1 << DISTANCE_BITS;
     private static final double MAX_LOAD = 0.8;
 
@@ -26,6 +29,7 @@ final class QuotientTable implements AutoCloseable {
     private final int headBytes;
     private final int tailBytes;
     private final int slotBytes;
+    private final SlotWindow window;
     private final long limit;
     private final long bytes;
     private final Arena arena;
@@ -42,6 +46,7 @@ final class QuotientTable implements AutoCloseable {
         headBytes = Math.ceilDiv(remainderBits + DISTANCE_BITS, Byte.SIZE);
         headMask = RawMemory.lowBits(headBytes * Byte.SIZE);
         slotBytes = headBytes + tailBytes;
+        window = new SlotWindow(headBytes, remainderBits);
         limit = remainderBits == 0 ? Long.MAX_VALUE : (long) (slots * MAX_LOAD);
         bytes = (slots + SPARE_SLOTS) * slotBytes + Long.BYTES;
         memory.reserve(bytes);
@@ -54,8 +59,17 @@ final class QuotientTable implements AutoCloseable {
         }
     }
 
-    boolean full() {
-        return size >= limit;
+    boolean hasRoomFor(int keys) {
+        return keys <= limit - size;
+    }
+
+    int slotBytes() {
+        return slotBytes;
+    }
+
+    /** Returns what a head gains from one slot to the next. */
+    long oneStep() {
+        return oneStep;
     }
 
     /** Returns the address at which the search for a key starts. Keys fill a long from its top. */
@@ -63,41 +77,23 @@ final class QuotientTable implements AutoCloseable {
         return base + Math.unsignedMultiplyHigh(key, slots) * slotBytes;
     }
 
-    private long headAtHome(long key) {
+    long headAtHome(long key) {
         return oneStep | ~(key * slots) >>> 1 >>> (Long.SIZE - 1 - remainderBits);
     }
 
-    /** Adds a key that has no tail, and returns whether it is new. */
-    boolean add(long key) {
-        long at = home(key);
-        long head = headAtHome(key);
-        long word = RawMemory.get(at);
-        while ((word & headMask) > head) {
+    /** Adds the key of a search, which has no tail, and returns whether it is new. */
+    boolean add(long at, long head) {
+        long found = headAt(at);
+        while (found > head) {
             at += slotBytes;
             head += oneStep;
-            word = RawMemory.get(at);
+            found = headAt(at);
         }
-        if ((word & headMask) == head) {
-            return false;
-        }
-        long written = head;
-        while ((word & headMask) != 0) {
-            // Loading before the overlapping store spares the processor a stall.
-            long next = RawMemory.get(at + slotBytes);
-            RawMemory.set(at, (word & ~headMask) | head);
-            head = (word & headMask) + oneStep;
-            written |= head;
-            at += slotBytes;
-            word = next;
-        }
-        RawMemory.set(at, word | head);
-        return added(written);
+        return found != head && added(fits(head) && window.insert(at, head));
     }
 
-    /** Adds a key whose tail starts at {@code words[tail]}, and returns whether it is new. */
-    boolean add(long key, long[] words, int tail) {
-        long at = home(key);
-        long head = headAtHome(key);
+    /** Adds the key of a search, whose tail starts at {@code words[tail]}, and returns whether it is new. */
+    boolean add(long at, long head, long[] words, int tail) {
         for (long found; (found = headAt(at)) >= head; at += slotBytes, head += oneStep) {
             if (found == head && hasTail(at + headBytes, words, tail)) {
                 return false;
@@ -118,16 +114,20 @@ final class QuotientTable implements AutoCloseable {
             RawMemory.set(at + headBytes + done, words[tail + done / Long.BYTES]);
         }
         RawMemory.set(at + slotBytes, after);
-        return added(written);
+        return added(fits(written));
     }
 
-    private boolean added(long headsWritten) {
-        checkState(headsWritten >>> remainderBits < SPARE_SLOTS, "a key lies too far from its home slot");
+    private boolean fits(long head) {
+        return head >>> remainderBits < SPARE_SLOTS;
+    }
+
+    private boolean added(boolean distancesFit) {
+        checkState(distancesFit, "a key lies too far from its home slot");
         size++;
         return true;
     }
 
-    private long headAt(long address) {
+    long headAt(long address) {
         return RawMemory.get(address) & headMask;
     }
 
@@ -149,16 +149,18 @@ final class QuotientTable implements AutoCloseable {
         for (long slot = 0; slot < slots + SPARE_SLOTS; slot++) {
             long from = base + slot * slotBytes;
             long head = headAt(from);
-            if (head != 0) {
-                long home = 2 * (slot + 1 - (head >>> remainderBits)) + (~head >>> larger.remainderBits & 1);
-                long target = Math.max(home, free);
-                long to = larger.base + target * larger.slotBytes;
-                RawMemory.set(to, (target - home + 1) << larger.remainderBits | (head & (larger.oneStep - 1)));
-                if (tailBytes != 0) {
-                    RawMemory.move(from + headBytes, to + larger.headBytes, tailBytes);
-                }
-                free = target + 1;
+            // No branch asks whether the slot is empty: an empty one writes 0 to the next free slot, which stays free.
+            long allOnesIfUsed = -head >> (Long.SIZE - 1);
+            long home = 2 * (slot + 1 - (head >>> remainderBits)) + (~head >>> larger.remainderBits & 1);
+            long crowding = (free - home) & allOnesIfUsed;
+            long target = free - (crowding & crowding >> (Long.SIZE - 1));
+            long to = larger.base + target * larger.slotBytes;
+            long moved = (target - home + 1) << larger.remainderBits | (head & (larger.oneStep - 1));
+            RawMemory.set(to, moved & allOnesIfUsed);
+            if (tailBytes != 0 && head != 0) {
+                RawMemory.move(from + headBytes, to + larger.headBytes, tailBytes);
             }
+            free = target - allOnesIfUsed;
         }
         larger.size = size;
         close();

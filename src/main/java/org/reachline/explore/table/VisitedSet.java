@@ -11,17 +11,15 @@ import org.reachline.task.MemoryPool;
  * tables of staggered sizes, so that they double at different times and memory grows smoothly.
  */
 public final class VisitedSet implements AutoCloseable {
-    private static final int TABLE_BITS = 3;
+    private static final int TABLE_BITS = Searches.TABLE_BITS;
     private static final int TABLES = 1 << TABLE_BITS;
     private static final int FIRST_SLOT_BITS = 7;
     private static final int MIN_KEY_BITS = 24;
-    private static final int BLOCK_STATES = 128;
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xBF58476D1CE4E5B9L;
 
     private final QuotientTable[] tables = new QuotientTable[TABLES];
-    private final long[] keys = new long[BLOCK_STATES];
-    private final long[] homes = new long[BLOCK_STATES];
+    private final Searches searches = new Searches(tables);
     private final int words;
     private final int hintBits;
     private final int keyBits;
@@ -55,37 +53,36 @@ public final class VisitedSet implements AutoCloseable {
     /** Adds the first {@code count} states, moves those that are new to the front, and returns how many they are. */
     public int keepNew(long[] states, int count) {
         int kept = 0;
-        for (int first = 0; first < count; first += BLOCK_STATES) {
-            int block = Math.min(BLOCK_STATES, count - first);
-            locate(states, first, block);
-            fetchHomes(block);
+        for (int first = 0; first < count; first += Searches.CAPACITY) {
+            int block = Math.min(Searches.CAPACITY, count - first);
+            makeRoom(block);
+            startSearches(states, first, block);
             kept = words == 1 ? addNarrow(states, first, block, kept) : addWide(states, first, block, kept);
         }
         size += kept;
         return kept;
     }
 
-    private void locate(long[] states, int first, int block) {
-        for (int index = 0; index < block; index++) {
-            long key = keyOf(states, (first + index) * words);
-            keys[index] = key;
-            homes[index] = tables[(int) (key >>> (Long.SIZE - TABLE_BITS))].home(key << TABLE_BITS);
+    private void makeRoom(int block) {
+        for (int table = 0; table < TABLES; table++) {
+            while (!tables[table].hasRoomFor(block)) {
+                tables[table] = tables[table].doubled();
+            }
         }
     }
 
-    /** Loads every home slot in one tight loop, so that the cache misses overlap. */
-    private void fetchHomes(int block) {
-        long sum = 0;
+    private void startSearches(long[] states, int first, int block) {
         for (int index = 0; index < block; index++) {
-            sum += RawMemory.get(homes[index]);
+            searches.setKey(index, keyOf(states, (first + index) * words));
         }
-        homes[0] = sum; // Keeps the loads from being optimised away.
+        searches.start(block);
     }
 
     private int addNarrow(long[] states, int first, int block, int kept) {
-        for (int index = 0; index < block; index++) {
+        for (int position = 0, misses = searches.listMisses(block); position < misses; position++) {
+            int index = searches.miss(position);
             states[kept] = states[first + index];
-            kept += tableWithRoom(keys[index]).add(keys[index] << TABLE_BITS) ? 1 : 0;
+            kept += searches.add(index) ? 1 : 0;
         }
         return kept;
     }
@@ -93,19 +90,11 @@ public final class VisitedSet implements AutoCloseable {
     private int addWide(long[] states, int first, int block, int kept) {
         for (int index = 0; index < block; index++) {
             int offset = (first + index) * words;
-            if (tableWithRoom(keys[index]).add(keys[index] << TABLE_BITS, states, offset + 1)) {
+            if (searches.add(index, states, offset + 1)) {
                 System.arraycopy(states, offset, states, kept++ * words, words);
             }
         }
         return kept;
-    }
-
-    private QuotientTable tableWithRoom(long key) {
-        int table = (int) (key >>> (Long.SIZE - TABLE_BITS));
-        if (tables[table].full()) {
-            tables[table] = tables[table].doubled();
-        }
-        return tables[table];
     }
 
     /** For each tail, a bijection from the first word's identity to the top {@code keyBits} bits of a long. */

@@ -19,7 +19,9 @@ import org.reachline.task.NoVerdictException;
 
 class VisitedSetTest {
     @ParameterizedTest
-    @CsvSource({"1,0", "9,3", "17,0", "24,4", "33,7", "56,8", "64,0", "60,5", "64,16", "100,0", "121,7", "300,9"})
+    @CsvSource({
+        "1,0", "9,3", "17,0", "24,4", "33,7", "40,6", "48,0", "56,8", "64,0", "60,5", "64,16", "100,0", "121,7", "300,9"
+    })
     void keepsExactlyTheFirstCopyOfEachState(int stateBits, int hintBits) {
         Shape shape = new Shape(stateBits, hintBits);
         MemoryPool memory = new MemoryPool(1 << 28);

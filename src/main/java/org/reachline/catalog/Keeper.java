@@ -42,7 +42,7 @@ final class Keeper implements AutoCloseable {
     private record Run(Replica replica, Surveyor surveyor) {}
 
     private final Transport transport;
-    private final CatalogFolder folder;
+    private final Custody custody;
     private final Tuning tuning;
     private final Function<Replica, Surveyor> surveyors;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -50,26 +50,24 @@ final class Keeper implements AutoCloseable {
     private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile @Nullable Group news;
     private volatile @Nullable Run run;
-    private volatile boolean hasCopy;
     private String lastTrouble = "";
 
-    Keeper(Transport transport, CatalogFolder folder, Tuning tuning, Function<Replica, Surveyor> surveyors) {
+    Keeper(Transport transport, Custody custody, Tuning tuning, Function<Replica, Surveyor> surveyors) {
         this.transport = transport;
-        this.folder = folder;
+        this.custody = custody;
         this.tuning = tuning;
         this.surveyors = surveyors;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    void start() throws IOException {
-        hasCopy = folder.current().isPresent();
-        if (hasCopy) {
+    void start() {
+        if (hasCopy()) {
             wake();
         }
     }
 
     boolean hasCopy() {
-        return hasCopy;
+        return custody.hasCopy();
     }
 
     Optional<Replica> replica() {
@@ -80,7 +78,7 @@ final class Keeper implements AutoCloseable {
     void hearOf(Group group) {
         boolean matters = replica()
                 .map(replica -> replica.group().generation() < group.generation())
-                .orElse(hasCopy || group.contains(transport.self()));
+                .orElse(hasCopy() || group.contains(transport.self()));
         if (matters) {
             news = group;
             wake();
@@ -92,21 +90,7 @@ final class Keeper implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        Optional<Replica> replica = replica();
-                        checkState(
-                                replica.isPresent() || !hasCopy, "this member cannot read its copy: %s", lastTrouble);
-                        checkState(
-                                replica.stream().allMatch(old -> old.group().generation() < successors.generation()),
-                                "the catalog has been recovered since");
-                        Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : new Table();
-                        stop();
-                        FormerMembers.add(table, absent);
-                        folder.seed(successors, table);
-                        hasCopy = true;
-                        wake();
-                        LOG.warn(
-                                "Recovered the catalog from this node's copy, with the members {}", successors.names());
-                        return table.changedAtMillis();
+                        return startGeneration(successors, absent);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -148,7 +132,7 @@ final class Keeper implements AutoCloseable {
                 LOG.warn("This catalog member is in trouble, and keeps trying: {}", lastTrouble);
             }
         }
-        if (hasCopy) {
+        if (hasCopy()) {
             schedule(pause);
         } else {
             stepping.set(false);
@@ -156,81 +140,64 @@ final class Keeper implements AutoCloseable {
     }
 
     private void step() throws IOException {
-        followNews();
+        Group group = news;
+        news = null;
+        if (group != null && custody.isBehind(group)) {
+            stop();
+            custody.follow(group);
+        }
         Run current = run;
         if (current == null) {
             startRun();
             return;
         }
         Optional<String> failure = current.replica().failure();
-        if (failure.isPresent() && current.replica().isOutgrown()) {
-            setAside(failure.get());
-        } else if (failure.isPresent()) {
-            stop();
-            throw new IOException("it starts again from its disk, since " + failure.get());
-        } else {
+        if (failure.isEmpty()) {
             maintain(current);
+            return;
         }
+        stop();
+        if (!current.replica().isOutgrown()) {
+            throw new IOException("it starts again from its disk, since " + failure.get());
+        }
+        custody.setAside(failure.get());
     }
 
     private void maintain(Run current) throws IOException {
         Optional<Survey> survey = current.surveyor().survey();
         Optional<Departure> departure = survey.flatMap(Survey::departure);
         if (departure.isPresent()) {
-            depart(departure.get(), survey.orElseThrow().group());
+            stop();
+            custody.depart(departure.get(), survey.orElseThrow().group());
         } else {
             current.replica().maintain();
         }
     }
 
-    private void followNews() throws IOException {
-        Group group = news;
-        news = null;
-        if (group == null || folder.generation() >= group.generation()) {
-            return;
-        }
-        if (group.contains(transport.self()) && mayJoin(group)) {
-            stop();
-            folder.join(group);
-            hasCopy = true;
-            LOG.info("Joining the catalog's members {}", group.names());
-        } else if (hasCopy) {
-            depart(Departure.supersededBy(group), group);
-        }
-    }
-
-    /** With an empty copy, a node that has left would help a member that has missed this to lead a second catalog. */
-    private boolean mayJoin(Group group) throws IOException {
-        return folder.departure()
-                .map(departure -> Census.take(transport, group.members()).recalls(transport.self(), departure))
-                .orElse(true);
-    }
-
     private void startRun() throws IOException {
-        Optional<Copy> copy = folder.current();
-        hasCopy = copy.isPresent();
+        Optional<Copy> copy = custody.open();
         try {
             if (copy.isPresent()) {
-                folder.forgetDeparture();
                 Replica replica = new Replica(transport, copy.get(), tuning);
                 run = new Run(replica, surveyors.apply(replica));
             }
         } catch (DamageException e) {
-            setAside(String.valueOf(e.getMessage()));
+            custody.setAside(String.valueOf(e.getMessage()));
         }
     }
 
-    private void depart(Departure departure, Group present) throws IOException {
+    private long startGeneration(Group successors, List<Peer> absent) throws IOException {
+        Optional<Replica> replica = replica();
+        checkState(replica.isPresent() || !hasCopy(), "this member cannot read its copy: %s", lastTrouble);
+        checkState(
+                replica.stream().allMatch(old -> old.group().generation() < successors.generation()),
+                "the catalog has been recovered since");
+        Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : new Table();
         stop();
-        folder.noteDeparture(departure);
-        setAside("the members are now " + present.names());
-    }
-
-    private void setAside(String reason) throws IOException {
-        stop();
-        folder.setAside();
-        hasCopy = false;
-        LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
+        FormerMembers.add(table, absent);
+        custody.seed(successors, table);
+        wake();
+        return table.changedAtMillis();
     }
 
     private void stop() {

@@ -42,11 +42,11 @@ class SecondCatalogTest {
     @Test
     void aMemberWithTheNewConnectionFileNeedsNoCall() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
-            List<Peer> successors = recoverOnNewNode(group);
+            List<Peer> first = recoverOnNewNode(group);
             group.stop("new");
             group.start("heir");
             // A recovery by someone who has never heard of the first member leaves nobody who would call on it.
-            successors = new CatalogAdmin(group.network.join("operator"), successors)
+            List<Peer> successors = new CatalogAdmin(group.network.join("operator"), first)
                     .recover(List.of(peer("heir")), true)
                     .members();
 

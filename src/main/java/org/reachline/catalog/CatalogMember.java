@@ -62,12 +62,10 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             Tuning tuning,
             Function<Survey, Optional<Floor>> admission)
             throws IOException {
-        Custody custody = new Custody(transport, new CatalogFolder(folder.toAbsolutePath().normalize()));
-        Keeper keeper = new Keeper(
-                transport,
-                custody,
-                tuning,
-                replica -> new Surveyor(transport, replica, listed, admission));
+        Custody custody =
+                new Custody(transport, new CatalogFolder(folder.toAbsolutePath().normalize()));
+        Keeper keeper =
+                new Keeper(transport, custody, tuning, replica -> new Surveyor(transport, replica, listed, admission));
         CatalogMember member = new CatalogMember(keeper);
         keeper.start();
         transport.serve(Topic.CATALOG, member.reception::answer);

@@ -38,6 +38,14 @@ class CatalogTest {
     }
 
     @Test
+    void theFolderMayHaveAnyName() throws IOException {
+        try (TestGroup group = new TestGroup(root.resolve("a,b ${user.name} "), 1)) {
+            group.put("job", "kept");
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
     void writesApplyInOrderAndAreScannedByPrefix() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             Catalog.Lead lead = anyLead(group);

@@ -1,5 +1,6 @@
 package org.reachline.catalog.raft;
 
+import java.io.File;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -21,9 +22,14 @@ final class RaftSettings {
     private RaftSettings() {}
 
     static RaftProperties of(Copy copy, Group group, Tuning tuning) {
-        RaftProperties settings = new RaftProperties();
+        RaftProperties settings = new RaftProperties() {
+            // Its only list of files is the log's folder. Ratis would split that path at commas, and expand it.
+            @Override
+            public List<File> getFiles(String name, List<File> absent) {
+                return List.of(copy.log().toFile());
+            }
+        };
         settings.set(RaftConfigKeys.Rpc.TYPE_KEY, TransportRpcType.class.getName());
-        RaftServerConfigKeys.setStorageDir(settings, List.of(copy.log().toFile()));
         setTimes(settings, tuning.electionTimeout().toMillis(), group.members().size() == 1);
         setLog(settings, tuning.snapshotAfterBytes());
         return settings;

@@ -71,6 +71,10 @@ final class Roles {
         term = term.or(
                 () -> catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::begin));
         term.ifPresent(held -> held.leader().tick());
+        if (worker.leader().isEmpty()) {
+            // After a recovery, the worker may know none of the members, though this node is one.
+            catalog.leader().ifPresent(leader -> worker.receive(new Packet.Referral(leader)));
+        }
     }
 
     /** Is called after each batch of events, and after each tick. */

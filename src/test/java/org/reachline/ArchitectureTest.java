@@ -18,6 +18,7 @@ class ArchitectureTest {
     /** Each package may use only those before it. */
     private static final List<String> LAYERS = List.of(
             "concurrent",
+            "ordering",
             "model",
             "task",
             "graph",

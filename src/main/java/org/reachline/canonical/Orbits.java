@@ -1,40 +1,29 @@
 package org.reachline.canonical;
 
-import java.util.stream.IntStream;
+import org.reachline.ordering.DisjointSets;
 
-/** Which vertices of one cell the known automorphisms exchange. A union-find over positions; not thread-safe. */
+/** Which vertices of one cell the known automorphisms exchange. Not thread-safe. */
 final class Orbits {
     private final Partition partition;
     private final int cell;
-    private final int[] parents;
+    private final DisjointSets orbits;
 
     Orbits(Partition partition, int cell) {
         this.partition = partition;
         this.cell = cell;
-        parents = IntStream.range(0, partition.cellEnds()[cell] - cell).toArray();
+        orbits = new DisjointSets(partition.cellEnds()[cell] - cell);
     }
 
     /** Takes in an automorphism that maps the cell onto itself. */
     void merge(int[] automorphism) {
-        for (int member = 0; member < parents.length; member++) {
-            int image = partition.positions()[automorphism[partition.order()[cell + member]]] - cell;
-            int one = root(member);
-            int other = root(image);
-            parents[Math.max(one, other)] = Math.min(one, other);
+        for (int position = cell; position < partition.cellEnds()[cell]; position++) {
+            int image = partition.positions()[automorphism[partition.order()[position]]];
+            orbits.join(position - cell, image - cell);
         }
     }
 
     /** Whether no earlier position holds a vertex of the same orbit. */
     boolean isFirst(int position) {
-        return parents[position - cell] == position - cell;
-    }
-
-    private int root(int member) {
-        int root = member;
-        while (parents[root] != root) {
-            parents[root] = parents[parents[root]];
-            root = parents[root];
-        }
-        return root;
+        return orbits.leastWith(position - cell) == position - cell;
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.reachline.ordering.Orders;
 
 /**
  * A renumbering of the items of a list.
@@ -13,11 +14,7 @@ import java.util.stream.IntStream;
  */
 record Permutation(int[] originals, int[] canonicals) {
     static Permutation of(int[] originals) {
-        int[] canonicals = new int[originals.length];
-        for (int index = 0; index < originals.length; index++) {
-            canonicals[originals[index]] = index;
-        }
-        return new Permutation(originals, canonicals);
+        return new Permutation(originals, Orders.positions(originals));
     }
 
     /** Orders items by the ranks of their vertices. */

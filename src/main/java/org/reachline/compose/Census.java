@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import com.google.common.primitives.Ints;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -11,7 +10,7 @@ import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.layout.Level;
+import org.reachline.compose.relation.ValueMap;
 import org.reachline.task.Share;
 
 /**
@@ -98,14 +97,9 @@ final class Census {
     }
 
     private IntBinaryOperator after(long delay) {
-        List<? extends Level> levels = mode.layout().levels();
-        int[][] known = new int[levels.size()][0];
-        return (level, value) -> {
-            known[level] = Ints.ensureCapacity(known[level], value + 1, value);
-            if (known[level][value] == 0) {
-                known[level][value] = 1 + levels.get(level).later(value, delay);
-            }
-            return known[level][value] - 1;
-        };
+        ValueMap[] byLevel = mode.layout().levels().stream()
+                .map(level -> new ValueMap(value -> level.later(value, delay)))
+                .toArray(ValueMap[]::new);
+        return (level, value) -> byLevel[level].applyAsInt(value);
     }
 }

@@ -10,7 +10,6 @@ import org.reachline.canonical.NumberWriter;
 /**
  * What one node decides about packing a task. All else follows from this and the task.
  *
- *
  * @param widenings how often it was widened
  * @param widths for each configuration and place, the bits that its tokens get where no bound is proven
  */

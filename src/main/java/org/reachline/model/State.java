@@ -12,6 +12,17 @@ public record State(int configuration, int[] marking, long[] clocks) {
         return new State(configuration, marking, new long[marking.length]);
     }
 
+    /** Returns the tokens and clocks of some places, in their order, as a state of the configuration 0. */
+    public State select(int[] places) {
+        int[] tokens = new int[places.length];
+        long[] ages = new long[places.length];
+        for (int index = 0; index < places.length; index++) {
+            tokens[index] = marking[places[index]];
+            ages[index] = clocks[places[index]];
+        }
+        return new State(0, tokens, ages);
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof State that

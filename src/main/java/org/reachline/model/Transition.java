@@ -35,6 +35,18 @@ public record Transition(
             return latest != INFINITY;
         }
 
+        /** Whether some of a transition's arcs has a deadline, and none has reached it. */
+        public static boolean mayLinger(List<Take> takes, State state) {
+            boolean anyDeadline = false;
+            for (Take take : takes) {
+                if (state.clocks()[take.place] >= take.latest) {
+                    return false;
+                }
+                anyDeadline |= take.hasDeadline();
+            }
+            return anyDeadline;
+        }
+
         /** Whether the place has enough tokens, and its clock lies in the window. */
         public boolean isOpen(State state) {
             long clock = state.clocks()[place];

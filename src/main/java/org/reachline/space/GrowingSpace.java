@@ -1,7 +1,5 @@
 package org.reachline.space;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,9 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
+import org.reachline.model.Transition;
 
 /**
  * A component's space that numbers states and lists moves only when asked, for components that are huge or unbounded
@@ -37,7 +35,7 @@ public final class GrowingSpace {
     /** Starts with the component's complete space, whose numbers it keeps. */
     public GrowingSpace(Component component, Space known) {
         net = component.net();
-        driversFirst = driversFirst(net);
+        driversFirst = net.driversFirst();
         states = new ArrayList<>(known.states());
         actions = new ArrayList<>(known.actions());
         storedMoves = known.moves();
@@ -100,20 +98,16 @@ public final class GrowingSpace {
         for (LocalTransition transition : net.transitions()) {
             if (transition.spontaneous()
                     && transition.enabled(state)
-                    && !(windows && transition.hasOpenWindow(state))) {
+                    && !(windows && Transition.Take.mayLinger(transition.takes(), state))) {
                 due.add(transition.conditions());
             }
         }
         return Action.of(Action.Kind.WAIT, List.of(), List.of(), due)
-                .map(action -> new int[] {intern(action, actions, actionNumbers), later(number)})
+                .map(action -> new int[] {intern(action, actions, actionNumbers), later(number, 1)})
                 .orElse(NO_MOVES);
     }
 
-    /** Returns the state one unit of time later, whether or not a transition is due. */
-    private int later(int number) {
-        return later(number, 1);
-    }
-
+    /** Returns the state after a wait, whether or not a transition is due. */
     public int later(int number, long units) {
         return number(net.later(states.get(number), units));
     }
@@ -167,29 +161,5 @@ public final class GrowingSpace {
         }
         items.add(item);
         return items.size() - 1;
-    }
-
-    private static List<Integer> driversFirst(LocalNet net) {
-        int count = net.transitions().size();
-        int[] waitingFor = new int[count];
-        ListMultimap<Integer, Integer> followers = ArrayListMultimap.create();
-        for (int index = 0; index < count; index++) {
-            for (LocalTransition.Trigger trigger : net.transitions().get(index).triggers()) {
-                for (int driver : trigger.drivers()) {
-                    followers.put(driver, index);
-                    waitingFor[index]++;
-                }
-            }
-        }
-        List<Integer> order = new ArrayList<>();
-        IntStream.range(0, count).filter(index -> waitingFor[index] == 0).forEach(order::add);
-        for (int done = 0; done < order.size(); done++) {
-            for (int follower : followers.get(order.get(done))) {
-                if (--waitingFor[follower] == 0) {
-                    order.add(follower);
-                }
-            }
-        }
-        return order;
     }
 }

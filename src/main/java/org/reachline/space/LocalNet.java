@@ -1,9 +1,11 @@
 package org.reachline.space;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+import org.reachline.ordering.Precedence;
 
 /**
  * All that a component's space depends on, free of names and of the configuration around it.
@@ -14,6 +16,11 @@ import org.reachline.model.Transition;
 record LocalNet(List<Integer> tokens, List<Long> stops, List<LocalTransition> transitions, int inputs, Rules rules) {
     State declared() {
         return new State(0, tokens.stream().mapToInt(Integer::intValue).toArray(), new long[tokens.size()]);
+    }
+
+    /** Returns its transitions, each after its drivers. */
+    List<Integer> driversFirst() {
+        return Ints.asList(Precedence.of(transitions, LocalTransition::drivers).order());
     }
 
     State later(State state, long units) {

@@ -26,6 +26,11 @@ record LocalTransition(
         return triggers.isEmpty();
     }
 
+    /** Returns the component's own drivers of each trigger. */
+    List<List<Integer>> drivers() {
+        return triggers.stream().map(Trigger::drivers).toList();
+    }
+
     /** Whether the transition is feasible alone, given that its conditions hold. */
     boolean enabled(State state) {
         for (Transition.Take take : takes) {
@@ -44,10 +49,5 @@ record LocalTransition(
             }
         }
         return true;
-    }
-
-    boolean hasOpenWindow(State state) {
-        return takes.stream().anyMatch(Transition.Take::hasDeadline)
-                && takes.stream().allMatch(take -> state.clocks()[take.place()] < take.latest());
     }
 }

@@ -30,9 +30,8 @@ public final class Forest {
     private final int difference;
     private final Set<Root> roots = new LinkedHashSet<>();
     private final List<NodeBuilder> builders = new ArrayList<>();
+    private final EdgeStack stack;
     private int openBuilders;
-    private int[] stack = new int[0];
-    private int stackSize;
     private long liveBytes;
     private long nextTidyBytes;
 
@@ -68,6 +67,7 @@ public final class Forest {
         this.meter = meter;
         cache = new ResultCache(meter);
         nodes = new Nodes(meter);
+        stack = new EdgeStack(meter);
         union = cache.newOperations(1);
         intersection = cache.newOperations(1);
         difference = cache.newOperations(1);
@@ -161,8 +161,7 @@ public final class Forest {
     int finish(NodeBuilder builder) {
         meter.spend(1 + builder.width());
         openBuilders--;
-        int base = push(2 * builder.width());
-        return pop(base, builder.drainTo(stack, base));
+        return stack.drain(builder, nodes);
     }
 
     private int merge(int left, int right) {
@@ -171,32 +170,31 @@ public final class Forest {
             return known;
         }
         Nodes all = nodes;
-        int a = Nodes.first(left);
-        int b = Nodes.first(right);
-        int aEnd = all.end(left);
-        int bEnd = all.end(right);
-        meter.spend((aEnd - a + bEnd - b) / 2);
-        int base = push(aEnd - a + bEnd - b);
+        int leftEdge = Nodes.first(left);
+        int rightEdge = Nodes.first(right);
+        int leftEnd = all.end(left);
+        int rightEnd = all.end(right);
+        meter.spend(all.width(left) + all.width(right));
+        int base = stack.push(all.width(left) + all.width(right));
         int top = base;
-        while (a < aEnd || b < bEnd) {
-            int aValue = a < aEnd ? all.value(a) : Integer.MAX_VALUE;
-            int bValue = b < bEnd ? all.value(b) : Integer.MAX_VALUE;
+        while (leftEdge < leftEnd || rightEdge < rightEnd) {
+            int leftValue = leftEdge < leftEnd ? all.value(leftEdge) : Integer.MAX_VALUE;
+            int rightValue = rightEdge < rightEnd ? all.value(rightEdge) : Integer.MAX_VALUE;
             int child;
-            if (aValue == bValue) {
-                child = union(all.child(a), all.child(b));
-                a += 2;
-                b += 2;
-            } else if (aValue < bValue) {
-                child = all.child(a);
-                a += 2;
+            if (leftValue == rightValue) {
+                child = union(all.child(leftEdge), all.child(rightEdge));
+                leftEdge += 2;
+                rightEdge += 2;
+            } else if (leftValue < rightValue) {
+                child = all.child(leftEdge);
+                leftEdge += 2;
             } else {
-                child = all.child(b);
-                b += 2;
+                child = all.child(rightEdge);
+                rightEdge += 2;
             }
-            stack[top++] = Math.min(aValue, bValue);
-            stack[top++] = child;
+            top = stack.put(top, Math.min(leftValue, rightValue), child);
         }
-        return cache.put(union, left, right, pop(base, top));
+        return cache.put(union, left, right, stack.pop(base, top, nodes));
     }
 
     private int filter(int operation, int left, int right) {
@@ -205,24 +203,25 @@ public final class Forest {
             return known;
         }
         Nodes all = nodes;
-        int b = Nodes.first(right);
-        int bEnd = all.end(right);
+        int rightEdge = Nodes.first(right);
+        int rightEnd = all.end(right);
         meter.spend(all.width(left));
-        int base = push(2 * all.width(left));
+        int base = stack.push(all.width(left));
         int top = base;
-        for (int a = Nodes.first(left), aEnd = all.end(left); a < aEnd; a += 2) {
-            int value = all.value(a);
-            while (b < bEnd && all.value(b) < value) {
-                b += 2;
+        for (int leftEdge = Nodes.first(left), leftEnd = all.end(left); leftEdge < leftEnd; leftEdge += 2) {
+            int value = all.value(leftEdge);
+            while (rightEdge < rightEnd && all.value(rightEdge) < value) {
+                rightEdge += 2;
             }
-            int other = b < bEnd && all.value(b) == value ? all.child(b) : EMPTY;
-            int child = operation == difference ? difference(all.child(a), other) : intersection(all.child(a), other);
+            int other = rightEdge < rightEnd && all.value(rightEdge) == value ? all.child(rightEdge) : EMPTY;
+            int child = operation == difference
+                    ? difference(all.child(leftEdge), other)
+                    : intersection(all.child(leftEdge), other);
             if (child != EMPTY) {
-                stack[top++] = value;
-                stack[top++] = child;
+                top = stack.put(top, value, child);
             }
         }
-        return cache.put(operation, left, right, pop(base, top));
+        return cache.put(operation, left, right, stack.pop(base, top, nodes));
     }
 
     private int rescue(Nodes old, int node) {
@@ -232,30 +231,13 @@ public final class Forest {
         if (old.width(node) < 0) {
             return -old.width(node);
         }
-        int base = push(2 * old.width(node));
+        int base = stack.push(old.width(node));
         int top = base;
         for (int edge = Nodes.first(node), end = old.end(node); edge < end; edge += 2) {
-            int child = rescue(old, old.child(edge));
-            stack[top++] = old.value(edge);
-            stack[top++] = child;
+            top = stack.put(top, old.value(edge), rescue(old, old.child(edge)));
         }
-        int copy = pop(base, top);
+        int copy = stack.pop(base, top, nodes);
         old.forward(node, copy);
         return copy;
-    }
-
-    /** Sets aside room on the stack for the edges of a node, and returns where it starts. */
-    private int push(int cells) {
-
-        if (stackSize + cells > stack.length) {
-            stack = meter.resize(stack, 2 * (stackSize + cells));
-        }
-        stackSize += cells;
-        return stackSize - cells;
-    }
-
-    private int pop(int base, int top) {
-        stackSize = base;
-        return nodes.make(stack, base, top);
     }
 }

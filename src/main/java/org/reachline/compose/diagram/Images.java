@@ -11,30 +11,16 @@ import java.util.Set;
 /** Applies relations to sets, forward and backward. */
 public final class Images {
     private final Forest forest;
+    private final ClosedImages forward;
 
     public Images(Forest forest) {
         this.forest = forest;
+        forward = ClosedImages.plain(forest);
     }
 
     /** Returns all that the relation pairs the set's vectors with. */
     public int image(int set, Relation relation) {
-        if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
-            return set;
-        }
-        int operation = relation.operations + Relation.IMAGE;
-        int known = forest.cache.get(operation, set, 0);
-        if (known != ResultCache.MISSING) {
-            return known;
-        }
-        Nodes nodes = forest.nodes;
-        forest.meter.spend(nodes.width(set));
-        NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            for (Arc arc = relation.arcs(nodes.value(edge)); arc != Arc.END; arc = arc.next) {
-                result.add(arc.target, image(nodes.child(edge), arc.below));
-            }
-        }
-        return forest.cache.put(operation, set, 0, forest.finish(result));
+        return forward.image(set, relation, 0);
     }
 
     /** Returns the vectors of a set that the relation pairs with any of the targets. */

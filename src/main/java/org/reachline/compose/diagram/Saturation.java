@@ -1,11 +1,9 @@
 package org.reachline.compose.diagram;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Closes sets under some relations by saturation: each node is closed under the relations that start at its level as
@@ -13,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Saturation {
     private final Forest forest;
-    private final @Nullable Relation[] byLevel;
+    private final ClosedImages closed;
     private final int closing;
     private final int blocking;
     private final Relations relations;
@@ -24,8 +22,7 @@ public final class Saturation {
     public Saturation(Forest forest, Relations relations, List<Optional<Relation>> byLevel) {
         this.forest = forest;
         this.relations = relations;
-        this.byLevel = new Relation[byLevel.size()];
-        Arrays.setAll(this.byLevel, level -> byLevel.get(level).orElse(null));
+        closed = ClosedImages.under(forest, byLevel);
         images = new Images(forest);
         closing = forest.cache.newOperations(1);
         blocking = forest.cache.newOperations(1);
@@ -41,6 +38,10 @@ public final class Saturation {
         return blocked(set, 0);
     }
 
+    ClosedImages closedImages() {
+        return closed;
+    }
+
     private int close(int set, int level) {
         if (set <= Forest.UNIT) {
             return set;
@@ -52,54 +53,9 @@ public final class Saturation {
         Nodes nodes = forest.nodes;
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            add(result, nodes.value(edge), close(nodes.child(edge), level + 1), level);
+            closed.add(result, nodes.value(edge), close(nodes.child(edge), level + 1), level);
         }
-        return forest.cache.put(closing, set, 0, fixpoint(result, level));
-    }
-
-    /** Closes the image of a set that is closed itself, without ever building the image alone. */
-    int closedImage(int set, Relation relation, int level) {
-        if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
-            return set;
-        }
-        int operation = relation.operations + Relation.CLOSED_IMAGE;
-        int known = forest.cache.get(operation, set, 0);
-        if (known != ResultCache.MISSING) {
-            return known;
-        }
-        Nodes nodes = forest.nodes;
-        forest.meter.spend(nodes.width(set));
-        NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            for (Arc arc = relation.arcs(nodes.value(edge)); arc != Arc.END; arc = arc.next) {
-                add(result, arc.target, closedImage(nodes.child(edge), arc.below, level + 1), level);
-            }
-        }
-        return forest.cache.put(operation, set, 0, fixpoint(result, level));
-    }
-
-    /** Applies a level's relation to one value of a node under construction, and queues the values that grow. */
-    void fire(NodeBuilder result, int value, int level) {
-        Relation relation = byLevel[level];
-        if (relation != null) {
-            forest.meter.spend(1);
-            for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
-                add(result, arc.target, closedImage(result.child(value), arc.below, level + 1), level);
-            }
-        }
-    }
-
-    private void add(NodeBuilder result, int value, int set, int level) {
-        if (result.add(value, set) && byLevel[level] != null) {
-            result.enqueue(value);
-        }
-    }
-
-    private int fixpoint(NodeBuilder result, int level) {
-        for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
-            fire(result, value, level);
-        }
-        return forest.finish(result);
+        return forest.cache.put(closing, set, 0, closed.finish(result, level));
     }
 
     private int blocked(int set, int level) {
@@ -111,7 +67,7 @@ public final class Saturation {
             return known;
         }
         Nodes nodes = forest.nodes;
-        Relation relation = byLevel[level];
+        Relation relation = closed.startingAt(level);
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
             int rest = blocked(nodes.child(edge), level + 1);

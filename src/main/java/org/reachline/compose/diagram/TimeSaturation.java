@@ -9,13 +9,12 @@ package org.reachline.compose.diagram;
  * their phases, which is a small diagram that ticking no longer changes.
  */
 public final class TimeSaturation {
-
     private final Forest forest;
-    private final Saturation steps;
+    private final ClosedImages steps;
 
     public TimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
-        this.steps = steps;
+        this.steps = steps.closedImages();
     }
 
     /**
@@ -50,12 +49,10 @@ public final class TimeSaturation {
             }
         }
         try (Forest.Root key = forest.hold(set)) {
-
             for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
                 propagate(value, result, done, tick.arcs(value), level);
                 forest.tidy();
             }
-
             forest.finish(done);
             return forest.cache.put(operation, key.get(), 0, forest.finish(result));
         }
@@ -66,7 +63,7 @@ public final class TimeSaturation {
         if (tick != Arc.END && tick.target == value) {
             result.replace(value, close(result.child(value), done.child(value), tick.below, level + 1));
         } else if (tick != Arc.END
-                && result.add(tick.target, steps.closedImage(result.child(value), tick.below, level + 1))) {
+                && result.add(tick.target, steps.image(result.child(value), tick.below, level + 1))) {
             result.enqueue(tick.target);
         }
         done.replace(value, result.child(value));

@@ -14,6 +14,8 @@ import org.reachline.compose.layout.Kinship.Site;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
+import org.reachline.ordering.Hypergraph;
+import org.reachline.ordering.LinearOrder;
 import org.reachline.space.Component;
 import org.reachline.space.Input;
 import org.reachline.space.SpaceLimitException;

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
+import org.reachline.ordering.DisjointSets;
 
 /** Groups the instances of a task, at every depth, into families of those that switches keep as one another. */
 final class Kinship {
@@ -19,10 +20,11 @@ final class Kinship {
     record Site(int number, int configuration, Instance instance, List<Site> children) {}
 
     private final List<Site> topLevel = new ArrayList<>();
-    private final List<Integer> parents = new ArrayList<>();
     private final List<Map<Integer, List<Integer>>> sitesAbovePlace = new ArrayList<>();
     private final List<Site> sites = new ArrayList<>();
     private final ListMultimap<Integer, Site> families = ArrayListMultimap.create();
+    private final DisjointSets kin;
+    private int nextNumber;
 
     Kinship(Model model) {
         for (int configuration = 0; configuration < model.configurations().size(); configuration++) {
@@ -31,17 +33,18 @@ final class Kinship {
                 topLevel.add(visit(configuration, instance, List.of()));
             }
         }
+        kin = new DisjointSets(sites.size());
         for (Switch change : model.switches()) {
             for (Switch.KeptPlace kept : change.kept()) {
                 List<Integer> sources = above(change.source(), kept.source());
                 List<Integer> targets = above(change.target(), kept.target());
                 checkArgument(sources.size() == targets.size(), "a kept instance changes its structure");
                 for (int depth = 0; depth < sources.size(); depth++) {
-                    parents.set(head(sources.get(depth)), head(targets.get(depth)));
+                    kin.join(sources.get(depth), targets.get(depth));
                 }
             }
         }
-        sites.forEach(site -> families.put(head(site.number()), site));
+        sites.forEach(site -> families.put(kin.leastWith(site.number()), site));
     }
 
     List<List<Site>> topLevel() {
@@ -55,15 +58,14 @@ final class Kinship {
 
     private List<List<Site>> familiesOf(List<Site> members) {
         return members.stream()
-                .map(site -> head(site.number()))
+                .map(site -> kin.leastWith(site.number()))
                 .distinct()
                 .map(families::get)
                 .toList();
     }
 
     private Site visit(int configuration, Instance instance, List<Integer> ancestors) {
-        int number = parents.size();
-        parents.add(number);
+        int number = nextNumber++;
         List<Integer> chain = new ArrayList<>(ancestors);
         chain.add(number);
         instance.places().forEach(place -> sitesAbovePlace.get(configuration).put(place, chain));
@@ -75,14 +77,5 @@ final class Kinship {
 
     private List<Integer> above(int configuration, int place) {
         return requireNonNull(sitesAbovePlace.get(configuration).get(place), "a place has no instance");
-    }
-
-    private int head(int site) {
-        int head = site;
-        while (parents.get(head) != head) {
-            parents.set(head, parents.get(parents.get(head)));
-            head = parents.get(head);
-        }
-        return head;
     }
 }

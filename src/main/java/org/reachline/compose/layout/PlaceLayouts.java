@@ -12,6 +12,9 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
+import org.reachline.ordering.Hypergraph;
+import org.reachline.ordering.LinearOrder;
+import org.reachline.ordering.Orders;
 import org.reachline.space.SpaceLimitException;
 
 /** Lays out a plain Petri net with a level for each place. */
@@ -62,7 +65,7 @@ final class PlaceLayouts {
 
     /** Positive if transitions start lower in this order than in its reverse, which suits saturation. */
     private static long lean(int[] order, List<int[]> edges) {
-        int[] positions = Arrangement.positions(order);
+        int[] positions = Orders.positions(order);
         return edges.stream()
                 .filter(edge -> edge.length > 0)
                 .map(edge -> Arrays.stream(edge).map(place -> positions[place]).summaryStatistics())

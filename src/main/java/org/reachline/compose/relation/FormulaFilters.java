@@ -62,7 +62,7 @@ public final class FormulaFilters {
         });
     }
 
-    /** Replaces places by their tokens. A formula that mentions no other place becomes TRUE or FALSE. */
+    /** Replaces places by their tokens. A formula that mentions no other place becomes always true or always false. */
     private static Formula fill(Formula formula, Map<Integer, Integer> tokens) {
         return switch (formula) {
             case Formula.Not not -> {

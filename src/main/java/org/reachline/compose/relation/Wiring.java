@@ -1,7 +1,6 @@
 package org.reachline.compose.relation;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import org.reachline.compose.layout.ComponentLevel;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
+import org.reachline.ordering.Precedence;
 
 /** Tells on which level each place and transition of a configuration lies, and how far a step can spread. */
 final class Wiring {
@@ -17,7 +17,7 @@ final class Wiring {
     private final List<ComponentLevel> levels;
     private final int[] levelOfPlace;
     private final int[] levelOfTransition;
-    private final ListMultimap<Integer, Integer> followers = ArrayListMultimap.create();
+    private final Precedence forcing;
 
     /**
      * What a spontaneous transition's steps involve beyond its own level. Those that agree in it share one relation.
@@ -27,6 +27,7 @@ final class Wiring {
     Wiring(Configuration configuration, List<ComponentLevel> levels) {
         this.configuration = configuration;
         this.levels = levels;
+        forcing = Precedence.of(configuration.transitions(), Transition::triggers);
         levelOfPlace = new int[configuration.places().size()];
         levelOfTransition = new int[configuration.transitions().size()];
         for (int level = 0; level < levels.size(); level++) {
@@ -35,9 +36,6 @@ final class Wiring {
             }
             for (int transition : levels.get(level).component().transitions()) {
                 levelOfTransition[transition] = level;
-                transition(transition).triggers().stream()
-                        .flatMap(List::stream)
-                        .forEach(driver -> followers.put(driver, transition));
             }
         }
     }
@@ -82,7 +80,7 @@ final class Wiring {
             int transition = open.remove();
             if (!cone.get(transition) && mayBeTriggered(transition(transition), cone)) {
                 cone.set(transition);
-                open.addAll(followers.get(transition));
+                open.addAll(Ints.asList(forcing.followers(transition)));
             }
         }
         return cone;

@@ -63,7 +63,6 @@ final class ImpliedWords {
 
     /** Computes the extra columns of a block from its own. */
     void fill(StateBlock block) {
-
         for (int word = 0; word < constants.length; word++) {
             long[] sums = block.column(firstWord + word);
             Arrays.fill(sums, 0, block.size(), constants[word]);

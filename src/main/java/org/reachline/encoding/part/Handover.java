@@ -2,7 +2,6 @@ package org.reachline.encoding.part;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.reachline.model.State;
 
 /**
  * Carries the states of one kept part across a switch. One thread uses it at a time.
@@ -33,7 +32,10 @@ final class Handover {
     /** Adds to the target the states that the source, which is closed, has gained. */
     void catchUp() {
         for (int number = numbers.size(), size = source.size(); number < size; number++) {
-            numbers.add(source.isOverCap(number) ? 0 : target.number(carried(source.state(number))));
+            numbers.add(
+                    source.isOverCap(number)
+                            ? 0
+                            : target.number(source.state(number).select(sourcePlaces)));
         }
     }
 
@@ -45,15 +47,5 @@ final class Handover {
             table[number] = target.isOverCap(carried) ? Part.OUTGROWN : (char) carried;
         }
         return table;
-    }
-
-    private State carried(State state) {
-        int[] marking = new int[sourcePlaces.length];
-        long[] clocks = new long[sourcePlaces.length];
-        for (int place = 0; place < sourcePlaces.length; place++) {
-            marking[place] = state.marking()[sourcePlaces[place]];
-            clocks[place] = state.clocks()[sourcePlaces[place]];
-        }
-        return new State(0, marking, clocks);
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.encoding.part;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -93,13 +92,8 @@ final class PartLayout implements BitLayout {
     @Override
     public boolean pack(State state, long[] states, int start) {
         for (int index = 0; index < slots.length; index++) {
-            int[] places = parts.get(index).places();
-            int[] marking =
-                    Arrays.stream(places).map(place -> state.marking()[place]).toArray();
-            long[] clocks = Arrays.stream(places)
-                    .mapToLong(place -> state.clocks()[place])
-                    .toArray();
-            int number = parts.get(index).states().indexOf(new State(0, marking, clocks));
+            Part part = parts.get(index);
+            int number = part.states().indexOf(state.select(part.places()));
             if (number < 0) {
                 return false;
             }

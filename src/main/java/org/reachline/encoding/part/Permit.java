@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.reachline.encoding.step.Waits;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 
@@ -50,12 +49,6 @@ final class Permit {
 
     /** Whether it is granted, and has a deadline but has reached none. */
     boolean hasOpenWindow(State local) {
-        long timeLeft = Waits.FOREVER;
-        for (Transition.Take take : takes) {
-            if (take.hasDeadline()) {
-                timeLeft = Math.min(timeLeft, take.latest() - local.clocks()[take.place()]);
-            }
-        }
-        return timeLeft > 0 && timeLeft != Waits.FOREVER && isGranted(local);
+        return Transition.Take.mayLinger(takes, local) && isGranted(local);
     }
 }

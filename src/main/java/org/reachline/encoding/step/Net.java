@@ -1,10 +1,7 @@
 package org.reachline.encoding.step;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
@@ -15,6 +12,8 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
+import org.reachline.ordering.Orders;
+import org.reachline.ordering.Precedence;
 
 /** A configuration with the indexes that stepping through it needs. Immutable; callers do not change its arrays. */
 public final class Net {
@@ -24,7 +23,7 @@ public final class Net {
     private final int[] timedPlaces;
     private final int[] spontaneous;
     private final Arcs[] arcs;
-    private final int[][] followers;
+    private final Precedence forcing;
     private final int[] causalOrder;
     private final int[] causalRanks;
 
@@ -64,12 +63,9 @@ public final class Net {
         spontaneous = IntStream.range(0, arcs.length)
                 .filter(index -> arcs[index].triggers().length == 0)
                 .toArray();
-        followers = findFollowers(arcs);
-        causalOrder = sortCausally(followers);
-        causalRanks = new int[arcs.length];
-        for (int rank = 0; rank < arcs.length; rank++) {
-            causalRanks[causalOrder[rank]] = rank;
-        }
+        forcing = Precedence.of(configuration.transitions(), Transition::triggers);
+        causalOrder = forcing.order();
+        causalRanks = Orders.positions(causalOrder);
     }
 
     public Configuration configuration() {
@@ -134,7 +130,7 @@ public final class Net {
             int next = pending.pop();
             if (!cascade.get(next)) {
                 cascade.set(next);
-                pending.addAll(Ints.asList(followers[next]));
+                pending.addAll(Ints.asList(followers(next)));
             }
         }
         return cascade;
@@ -149,7 +145,7 @@ public final class Net {
     }
 
     int[] followers(int transition) {
-        return followers[transition];
+        return forcing.followers(transition);
     }
 
     /** Returns a transition's position in an order in which drivers come before what they force. */
@@ -159,45 +155,5 @@ public final class Net {
 
     int atCausalRank(int rank) {
         return causalOrder[rank];
-    }
-
-    private static int[][] findFollowers(Arcs[] arcs) {
-        List<List<Integer>> followers = new ArrayList<>();
-        for (int transition = 0; transition < arcs.length; transition++) {
-            followers.add(new ArrayList<>());
-        }
-        for (int transition = 0; transition < arcs.length; transition++) {
-            for (int[] drivers : arcs[transition].triggers()) {
-                for (int driver : drivers) {
-                    followers.get(driver).add(transition);
-                }
-            }
-        }
-        return followers.stream().map(Ints::toArray).toArray(int[][]::new);
-    }
-
-    private static int[] sortCausally(int[][] followers) {
-        int[] waitingFor = new int[followers.length];
-        for (int[] forced : followers) {
-            for (int follower : forced) {
-                waitingFor[follower]++;
-            }
-        }
-        int[] order = new int[followers.length];
-        int placed = 0;
-        for (int transition = 0; transition < followers.length; transition++) {
-            if (waitingFor[transition] == 0) {
-                order[placed++] = transition;
-            }
-        }
-        for (int next = 0; next < placed; next++) {
-            for (int follower : followers[order[next]]) {
-                if (--waitingFor[follower] == 0) {
-                    order[placed++] = follower;
-                }
-            }
-        }
-        checkArgument(placed == order.length, "transitions force each other in a cycle");
-        return order;
     }
 }

@@ -1,4 +1,4 @@
-package org.reachline.compose.layout;
+package org.reachline.ordering;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +27,7 @@ final class Coarsening {
         Arrays.setAll(
                 degrees,
                 vertex -> Arrays.stream(fine.incident[vertex])
-                        .mapToInt(Hypergraph.Edge::weight)
+                        .mapToInt(Edge::weight)
                         .sum());
         IntStream.range(0, fine.size)
                 .boxed()
@@ -69,7 +69,7 @@ final class Coarsening {
             return;
         }
         Map<Integer, Double> ties = new TreeMap<>();
-        for (Hypergraph.Edge edge : fine.incident[vertex]) {
+        for (Edge edge : fine.incident[vertex]) {
             for (int other : edge.vertices()) {
                 if (other != vertex) {
                     ties.merge(other, (double) edge.weight() / (edge.vertices().length - 1), Double::sum);

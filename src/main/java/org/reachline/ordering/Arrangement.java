@@ -1,4 +1,4 @@
-package org.reachline.compose.layout;
+package org.reachline.ordering;
 
 /** An order of a hypergraph's vertices with its total span, which is kept up to date as vertices move. */
 final class Arrangement {
@@ -16,7 +16,7 @@ final class Arrangement {
     Arrangement(Hypergraph graph, int[] order) {
         this.graph = graph;
         this.order = order.clone();
-        positions = positions(order);
+        positions = Orders.positions(order);
         ranks = new int[graph.layers.size()][graph.size];
         for (int layer = 0; layer < ranks.length; layer++) {
             int rank = 0;
@@ -25,15 +25,6 @@ final class Arrangement {
             }
         }
         graph.edges.forEach(edge -> span += span(edge));
-    }
-
-    /** Returns each vertex's place in an order. */
-    static int[] positions(int[] order) {
-        int[] positions = new int[order.length];
-        for (int position = 0; position < order.length; position++) {
-            positions[order[position]] = position;
-        }
-        return positions;
     }
 
     int[] order() {
@@ -89,21 +80,14 @@ final class Arrangement {
 
     private long spanAround(int vertex) {
         long sum = 0;
-        for (Hypergraph.Edge edge : graph.incident[vertex]) {
+        for (Edge edge : graph.incident[vertex]) {
             sum += span(edge);
         }
         return sum;
     }
 
-    private long span(Hypergraph.Edge edge) {
-        int[] layer = ranks[edge.layer()];
-        int low = graph.size;
-        int high = 0;
-        for (int vertex : edge.vertices()) {
-            low = Math.min(low, layer[vertex]);
-            high = Math.max(high, layer[vertex]);
-        }
+    private long span(Edge edge) {
         work += edge.vertices().length;
-        return (long) (high - low) * edge.weight();
+        return edge.span(ranks[edge.layer()]);
     }
 }

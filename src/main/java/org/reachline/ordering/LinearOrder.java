@@ -1,4 +1,4 @@
-package org.reachline.compose.layout;
+package org.reachline.ordering;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * from several breadth-first orders, pulls vertices to the centres of their edges, then moves them one by one.
  * Deterministic, and bounded in work.
  */
-final class LinearOrder {
+public final class LinearOrder {
     private static final int MAX_STARTS = 6;
     private static final int FEW_VERTICES = 10;
     private static final int PULLS = 20;
@@ -24,7 +24,7 @@ final class LinearOrder {
     }
 
     /** Returns the vertices from first to last. */
-    static int[] of(Hypergraph graph) {
+    public static int[] of(Hypergraph graph) {
         return new LinearOrder(graph, MAX_WORK).best();
     }
 
@@ -53,7 +53,7 @@ final class LinearOrder {
         Arrangement best = arrange(start);
         int[] order = start;
         for (int round = 0; round < PULLS; round++) {
-            int[] next = graph.pulled(order);
+            int[] next = Orders.pulled(Orders.positions(order), graph.edges, order);
             if (Arrays.equals(next, order)) {
                 break;
             }

@@ -1,11 +1,10 @@
-package org.reachline.compose.layout;
+package org.reachline.ordering;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,18 +15,16 @@ import java.util.Set;
  * Vertices that must share one order, with edges that should span few places in it. The edges come in layers, one for
  * each configuration, and a span counts only the vertices that the edge's layer has. Immutable.
  */
-final class Hypergraph {
+public final class Hypergraph {
     final int size;
     final List<Layer> layers;
     final List<Edge> edges = new ArrayList<>();
     final Edge[][] incident;
 
     /** Each edge lists different vertices of the layer; a repeated edge weighs more. */
-    record Layer(Set<Integer> vertices, List<int[]> edges) {}
+    public record Layer(Set<Integer> vertices, List<int[]> edges) {}
 
-    record Edge(int layer, int[] vertices, int weight) {}
-
-    Hypergraph(int size, List<Layer> layers) {
+    public Hypergraph(int size, List<Layer> layers) {
         this.size = size;
         this.layers = layers;
         for (int index = 0; index < layers.size(); index++) {
@@ -55,7 +52,7 @@ final class Hypergraph {
     }
 
     /** Returns a number for each vertex, which it shares with just those that it is connected to. */
-    int[] connectedGroups() {
+    public int[] connectedGroups() {
         int[] groups = new int[size];
         walk(0, groups);
         return groups;
@@ -86,28 +83,5 @@ final class Hypergraph {
             }
         }
         return order;
-    }
-
-    /** Returns the order in which each vertex has moved to the mean centre of its edges. */
-    int[] pulled(int[] order) {
-        int[] positions = Arrangement.positions(order);
-        double[] sums = new double[size];
-        double[] weights = new double[size];
-        for (Edge edge : edges) {
-            double centre = 0;
-            for (int vertex : edge.vertices()) {
-                centre += (double) positions[vertex] / edge.vertices().length;
-            }
-            for (int vertex : edge.vertices()) {
-                sums[vertex] += centre * edge.weight();
-                weights[vertex] += edge.weight();
-            }
-        }
-        return Arrays.stream(order)
-                .boxed()
-                .sorted(Comparator.comparingDouble(
-                        vertex -> weights[vertex] == 0 ? positions[vertex] : sums[vertex] / weights[vertex]))
-                .mapToInt(Integer::intValue)
-                .toArray();
     }
 }

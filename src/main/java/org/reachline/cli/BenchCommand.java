@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Times the product. The last line is the summary; exit code 1 means a wrong answer, and 3 a missing one. */
-@Command(name = "bench", description = "Times a night or one large model, and checks the answers.")
+@Command(name = "bench", description = "Time a night or one large model, and check the answers.")
 final class BenchCommand {
     @Spec
     private CommandSpec spec;
@@ -92,7 +92,7 @@ final class BenchCommand {
         }
     }
 
-    @Command(name = "night", description = "Times a night that 'generate night' wrote.")
+    @Command(name = "night", description = "Time a night that 'generate night' wrote.")
     int night(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(
@@ -117,9 +117,9 @@ final class BenchCommand {
         return exitCode(bench.run(revisions.orElse(Integer.MAX_VALUE), Objects.requireNonNullElse(classes, List.of())));
     }
 
-    @Command(name = "model", description = "Times one model with --no-reuse, beside LTSmin if that is on the PATH.")
+    @Command(name = "model", description = "Time one model with --no-reuse, beside LTSmin if that is on the PATH.")
     int model(
-            @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or PNML file.") Path model,
+            @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or .pnml file.") Path model,
             @Option(
                             names = "--repeats",
                             paramLabel = "N",

@@ -6,9 +6,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cli.checking.RequestThreads;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
 import org.reachline.cli.option.Connection;
@@ -24,7 +24,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "cancel", description = "End jobs. A job that has already ended keeps its result.")
 final class CancelCommand implements Callable<Integer> {
-    private static final int AT_ONCE = 24;
 
     @Spec
     private CommandSpec spec;
@@ -41,8 +40,7 @@ final class CancelCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         int exitCode = ExitCode.CLEAN;
-        ExecutorService threads = Executors.newFixedThreadPool(
-                AT_ONCE, Thread.ofPlatform().daemon().factory());
+        ExecutorService threads = RequestThreads.create();
         try (ClusterClient client = connection.open()) {
             List<CompletableFuture<Result>> replies = jobs.stream()
                     .map(job -> CompletableFuture.supplyAsync(() -> client.cancel(job), threads))

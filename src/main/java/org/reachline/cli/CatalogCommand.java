@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.catalog.Recovery;
 import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.Members;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.report.Printable;
@@ -71,7 +72,7 @@ final class CatalogCommand {
                     boolean startEmpty)
             throws IOException, InterruptedException {
         List<Peer> nodes = Objects.requireNonNullElse(additions, List.<String>of()).stream()
-                .map(ClusterCommand::member)
+                .map(Members::parse)
                 .toList();
         change(connection, admin -> {
             Recovery recovery = admin.recover(nodes, startEmpty);

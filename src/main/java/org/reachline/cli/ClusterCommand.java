@@ -2,7 +2,6 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.Limits;
+import org.reachline.cli.option.Members;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.process.LocalCluster;
@@ -19,7 +19,6 @@ import org.reachline.cluster.process.NodeProcess;
 import org.reachline.report.Json;
 import org.reachline.report.TextTable;
 import org.reachline.report.Words;
-import org.reachline.transport.Peer;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,9 +63,9 @@ final class ClusterCommand {
                     int port)
             throws IOException {
         checkArgument(nodes.orElse(1) > 0, "--nodes must be at least 1");
-        Path file = folder.data.resolve("cluster.json");
         LocalCluster cluster = folder.cluster();
-        cluster.up(nodes.orElse(Files.exists(file) ? 1 : 3), port, limits.threadsOr(0), limits.memoryBytesOr(0));
+        cluster.up(nodes.orElse(0), port, limits.threadsOr(0), limits.memoryBytesOr(0));
+        Path file = cluster.connectionFile();
         out().println(Words.count(cluster.ps().size(), "node") + " ready");
         out().println("Connection file: " + file);
         out().println("Web page:        "
@@ -110,7 +109,7 @@ final class ClusterCommand {
         checkArgument(
                 !Files.exists(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
         ClusterFile cluster =
-                ClusterFile.create(members.stream().map(ClusterCommand::member).toList());
+                ClusterFile.create(members.stream().map(Members::parse).toList());
         cluster.write(file);
         out().println("Copy " + file + " to every machine. On each member, once:");
         out().println("  reachline cluster form --cluster FILE --data DIR\nThen start the members:");
@@ -129,17 +128,6 @@ final class ClusterCommand {
                     Path data)
             throws IOException {
         Node.formCatalog(connection.read(), data);
-    }
-
-    static Peer member(String text) {
-        int separator = text.indexOf('=');
-        HostAndPort address = HostAndPort.fromString(text.substring(separator + 1));
-        String host = address.getHost();
-        String name = separator >= 0
-                ? text.substring(0, separator)
-                : host + (address.hasPort() ? "-" + address.getPort() : "");
-        checkArgument(!name.isEmpty() && !host.isEmpty(), "'%s' is not [NAME=]HOST[:PORT]", text);
-        return new Peer(name, host, address.getPortOrDefault(NodeCommand.DEFAULT_PORT), host);
     }
 
     private PrintWriter out() {

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Writes synthetic models. The file to check goes to standard output, and what it holds to standard error. */
-@Command(name = "generate", description = "Writes seeded synthetic models and whole nights of revisions.")
+@Command(name = "generate", description = "Write seeded synthetic models and whole nights of revisions.")
 final class GenerateCommand {
     @Spec
     private CommandSpec spec;
@@ -83,7 +83,7 @@ final class GenerateCommand {
         }
     }
 
-    @Command(name = "model", description = "Writes one production line of about the given size.")
+    @Command(name = "model", description = "Write one production line of about the given size.")
     void model(
             @Option(
                             names = "--states",
@@ -102,7 +102,7 @@ final class GenerateCommand {
         print(output.folder.resolve(ModelFiles.MAIN));
     }
 
-    @Command(name = "night", description = "Writes yesterday's model, a night of revisions and their manifest.")
+    @Command(name = "night", description = "Write yesterday's model, a night of revisions and their manifest.")
     void night(
             @Option(
                             names = "--largest",
@@ -129,7 +129,7 @@ final class GenerateCommand {
                         print(output.folder.resolve(revision.folder()).resolve(ModelFiles.MAIN)));
     }
 
-    @Command(name = "deep", description = "Writes a model whose state graph is deep and narrow.")
+    @Command(name = "deep", description = "Write a model whose state graph is deep and narrow.")
     void deep(
             @Option(
                             names = "--levels",

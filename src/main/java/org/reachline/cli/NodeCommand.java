@@ -1,7 +1,5 @@
 package org.reachline.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.Identity;
 import org.reachline.cli.option.Limits;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
@@ -29,10 +28,7 @@ import picocli.CommandLine.Option;
         name = "node",
         description = "Run one node of a cluster, until it is stopped. Stopping it at any moment is safe.")
 final class NodeCommand implements Callable<Integer> {
-    static final int DEFAULT_PORT = 7400;
-
     private static final String LOG_LEVEL = "org.slf4j.simpleLogger.log.org.reachline";
-    private static final int HIGHEST_PORT = 65_534;
     private static final long LEAST_BYTES_TO_WARM_UP = 1 << 30;
 
     @Mixin
@@ -41,45 +37,13 @@ final class NodeCommand implements Callable<Integer> {
     @Mixin
     private Limits limits;
 
+    @Mixin
+    private Identity identity;
+
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder of this node's own.")
     private Path data;
 
-    @Option(
-            names = "--name",
-            paramLabel = "NAME",
-            description =
-                    "Unique in the cluster; a catalog member's name brings its address from the connection file. Default: the host name, and the port if given.")
-    private @Nullable String name;
-
-    @Option(
-            names = "--host",
-            paramLabel = "HOST",
-            description = "Where the other nodes reach this one. Default: loopback.")
-    private @Nullable String host;
-
-    @Option(
-            names = "--port",
-            paramLabel = "P",
-            description =
-                    "The port of its links; a catalog member serves HTTP on the next. Default: " + DEFAULT_PORT + ".")
-    private @Nullable Integer port;
-
-    @Option(
-            names = "--listen",
-            paramLabel = "ADDRESS",
-            description = "The address to bind, such as 0.0.0.0. Default: that of --host.")
-    private @Nullable String listen;
-
-    @Option(
-            names = "--machine",
-            paramLabel = "LABEL",
-            description = "Nodes with the same label fail together. Default: the host name.")
-    private @Nullable String machine;
-
-    @Option(
-            names = "--retention-days",
-            paramLabel = "DAYS",
-            description = "How long ended jobs are kept. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--retention-days", paramLabel = "DAYS", description = "How long ended jobs are kept. Default: 30.")
     private double retentionDays = 30;
 
     @Option(
@@ -92,9 +56,9 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFile cluster = connection.read();
-        Peer self = self(cluster);
+        Peer self = identity.self(cluster);
         System.getProperties().putIfAbsent(LOG_LEVEL, "info");
-        String listenHost = Objects.requireNonNullElse(listen, self.host());
+        String listenHost = identity.listenHost(self);
         Duration retention =
                 Duration.ofSeconds(Math.round(retentionDays * Duration.ofDays(1).toSeconds()));
         NodeConfig config =
@@ -125,37 +89,5 @@ final class NodeCommand implements Callable<Integer> {
         boolean ownMachine =
                 address != null && !address.isLoopbackAddress() && config.memoryBytes() >= LEAST_BYTES_TO_WARM_UP;
         return Objects.requireNonNullElse(warmUp, ownMachine);
-    }
-
-    private Peer self(ClusterFile cluster) throws IOException {
-        checkArgument(port == null || (port > 0 && port <= HIGHEST_PORT), "--port must be from 1 to %s", HIGHEST_PORT);
-        int chosenPort = Objects.requireNonNullElse(port, DEFAULT_PORT);
-        String chosenName = name != null ? name : Node.hostName() + (port == null ? "" : "-" + port);
-        for (Peer member : cluster.catalog()) {
-            boolean hasItsAddress = member.host().equals(host) && member.port() == chosenPort;
-            if (member.name().equals(chosenName) || (name == null && hasItsAddress)) {
-                checkArgument(
-                        (host == null || host.equals(member.host())) && (port == null || port == member.port()),
-                        "the connection file has %s at %s:%s",
-                        member.name(),
-                        member.host(),
-                        member.port());
-                return new Peer(
-                        member.name(),
-                        member.host(),
-                        member.port(),
-                        Objects.requireNonNullElse(machine, member.machine()));
-            }
-        }
-        checkArgument(
-                host != null
-                        || InetAddress.getByName(cluster.catalog().getFirst().host())
-                                .isLoopbackAddress(),
-                "the cluster spans machines: give --host, the address at which the others reach this node");
-        return new Peer(
-                chosenName,
-                Objects.requireNonNullElse(host, "127.0.0.1"),
-                chosenPort,
-                Objects.requireNonNullElseGet(machine, Node::hostName));
     }
 }

@@ -1,11 +1,19 @@
 package org.reachline.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Map;
 import org.reachline.check.Result;
+import org.reachline.cluster.process.Machine;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
 import org.reachline.report.Json;
 import org.reachline.store.Cbor;
 import org.reachline.task.Outcome;
 import org.reachline.web.ClusterClient;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sets up what a short command is about to need, on other processors, while its arguments are still being parsed.
@@ -20,11 +28,29 @@ final class Preloading {
             return;
         }
         List<Runnable> chores = switch (role) {
-            case "local" -> List.of(() -> Cbor.prepare(Outcome.class), () -> Json.prepare(Result.Complete.class));
+            case "local" ->
+                List.of(
+                        Preloading::prepareServices,
+                        Preloading::readSample,
+                        () -> Cbor.prepare(Outcome.class),
+                        () -> Json.prepare(Result.Complete.class));
             case "client" -> List.of(ClusterClient::prepare, Preloading::prepareClientJson);
             default -> List.of();
         };
         chores.forEach(Thread.ofPlatform().daemon().name("preload")::start);
+    }
+
+    /** The first search for a logger opens every jar. */
+    private static void prepareServices() {
+        var _ = System.getLogger("");
+        var _ = LoggerFactory.getILoggerFactory();
+        var _ = Machine.memoryBytes();
+    }
+
+    private static void readSample() {
+        byte[] sample = SampleModels.line(1).getBytes(UTF_8);
+        var _ = Hashing.sha256().hashBytes(sample);
+        var _ = ModelReader.parse(new Sources("sample.tnces", Map.of("sample.tnces", sample)));
     }
 
     private static void prepareClientJson() {

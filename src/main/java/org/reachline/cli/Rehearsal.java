@@ -28,42 +28,6 @@ public final class Rehearsal {
     private static final long MEMORY_BYTES = 256 << 20;
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
     private static final Duration POLL = Duration.ofMillis(50);
-    private static final String NET = """
-            <pnml><net id="net" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="page">
-              <place id="left"><initialMarking><text>%1$d</text></initialMarking></place>
-              <place id="right"><initialMarking><text>%1$d</text></initialMarking></place>
-              <place id="once"><initialMarking><text>1</text></initialMarking></place>
-              <place id="moved"/>
-              <transition id="move"/><arc id="from" source="right" target="move"/>
-              <arc id="to" source="move" target="moved"/>
-              <transition id="take"/><arc id="arc" source="left" target="take"/>
-            </page></net></pnml>
-            """;
-    private static final String LINE = """
-            module Feeder(parts) {
-              input condition clear
-              output event sent = send
-              place stock = parts
-              transition send : stock[1, 2] -> when clear
-            }
-            module Belt {
-              input event part
-              output condition clear = empty
-              place empty = 1, full
-              transition load : empty -> full on part
-              transition pass : full[2, inf] -> empty
-            }
-            configuration Day {
-              instance feeder : Feeder(%d)
-              instance belt : Belt
-              connect feeder.sent -> belt.part
-              connect belt.clear -> feeder.clear
-              invariant stocked : feeder.stock >= 1 or not belt.full
-            }
-            configuration Night extends Day {}
-            initial Day
-            switch dusk : Day -> Night keep belt
-            """;
 
     private final Path folder;
     private final Path clusterFile;
@@ -116,11 +80,11 @@ public final class Rehearsal {
 
     private void check(String name, String... venue) throws IOException {
         List<Path> models = List.of(
-                Files.writeString(folder.resolve(name + ".pnml"), NET.formatted(3)),
-                Files.writeString(folder.resolve(name + ".tnces"), LINE.formatted(3)),
+                Files.writeString(folder.resolve(name + ".pnml"), SampleModels.net(3)),
+                Files.writeString(folder.resolve(name + ".tnces"), SampleModels.line(3)),
                 // These are just large enough to be explored by table look-up.
-                Files.writeString(folder.resolve(name + "-large.pnml"), NET.formatted(90)),
-                Files.writeString(folder.resolve(name + "-large.tnces"), LINE.formatted(1500)));
+                Files.writeString(folder.resolve(name + "-large.pnml"), SampleModels.net(90)),
+                Files.writeString(folder.resolve(name + "-large.tnces"), SampleModels.line(1500)));
         for (String option : List.of("--json", "--method=auto", "--no-reuse")) {
             int exitCode = run(Stream.of(List.of("check", option), List.of(venue), models)
                     .flatMap(List::stream)

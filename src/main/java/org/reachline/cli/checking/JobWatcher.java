@@ -3,7 +3,6 @@ package org.reachline.cli.checking;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -15,12 +14,10 @@ import org.reachline.web.ClusterClient;
 
 /** Follows any number of jobs on a cluster, which take turns on a few connections. Thread-safe. */
 public final class JobWatcher implements AutoCloseable {
-    private static final int AT_ONCE = 24;
     private static final Duration TURN = Duration.ofSeconds(1);
 
     private final ClusterClient client;
-    private final ExecutorService threads =
-            Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads = RequestThreads.create();
 
     public JobWatcher(ClusterClient client) {
         this.client = client;

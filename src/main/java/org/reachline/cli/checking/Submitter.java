@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.reachline.cluster.Submission;
 import org.reachline.language.Sources;
@@ -14,12 +13,10 @@ import org.reachline.web.ClusterClient;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
 public final class Submitter implements AutoCloseable {
-    private static final int AT_ONCE = 24;
 
     private final ClusterClient client;
     private final CheckOptions options;
-    private final ExecutorService threads =
-            Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads = RequestThreads.create();
 
     public Submitter(ClusterClient client, CheckOptions options) {
         this.client = client;

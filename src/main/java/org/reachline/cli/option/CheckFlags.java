@@ -37,7 +37,7 @@ public final class CheckFlags {
     @Option(
             names = "--checkpoint-every",
             paramLabel = "SECONDS",
-            description = "The time between the checkpoints of an exploration.")
+            description = "The time between the checkpoints of an exploration. Default: 5.")
     private @Nullable Double checkpointSeconds;
 
     public CheckOptions options() {

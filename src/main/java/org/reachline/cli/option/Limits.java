@@ -2,10 +2,9 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.process.Machine;
 import picocli.CommandLine.Option;
 
 /** How much of the machine a local check or a node may use. */
@@ -43,8 +42,7 @@ public final class Limits {
         if (memoryBytes != null) {
             return memoryBytes;
         }
-        OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return (long) (system.getTotalMemorySize() * DEFAULT_MEMORY_SHARE);
+        return (long) (Machine.memoryBytes() * DEFAULT_MEMORY_SHARE);
     }
 
     public long memoryBytesOr(long absent) {

@@ -21,6 +21,7 @@ import org.reachline.transport.Peer;
 /** The node processes that share one folder of this machine. They listen on loopback. */
 public final class LocalCluster {
     private static final JsonMapper JSON = new JsonMapper();
+    private static final int DEFAULT_NODES = 3;
     private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration LONGEST_STOP = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(20);
@@ -36,7 +37,7 @@ public final class LocalCluster {
 
     /**
      * Forms the cluster if it is new, adds nodes up to this number, starts all that are down, and returns when all are
-     * ready. A port, a number of threads or a memory size of 0 means as before, or else a share of the machine.
+     * ready. A 0 means as before, or in a new cluster: three nodes, free ports, or a share of the machine.
      */
     public void up(int nodes, int port, int threads, long memoryBytes) throws IOException {
         Files.createDirectories(data);
@@ -44,7 +45,9 @@ public final class LocalCluster {
                         FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
             Processes processes = processes();
-            Layout layout = (Files.exists(layoutFile()) ? layout() : form(Layout.create(nodes, port), processes))
+            Layout layout = (Files.exists(layoutFile())
+                            ? layout()
+                            : form(Layout.create(nodes == 0 ? DEFAULT_NODES : nodes, port), processes))
                     .with(nodes, threads, memoryBytes);
             checkArgument(
                     port == 0 || port == layout.firstPort(),
@@ -54,6 +57,10 @@ public final class LocalCluster {
             DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
             new Launch(processes, ClusterFile.read(processes.clusterFile()), NodeShare.of(layout)).run(layout.peers());
         }
+    }
+
+    public Path connectionFile() {
+        return data.resolve(Processes.CLUSTER_FILE);
     }
 
     public List<NodeProcess> ps() throws IOException {

@@ -1,8 +1,5 @@
 package org.reachline.cluster.process;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-
 /** One node's part of a machine that it shares with others. */
 record NodeShare(int threads, long memoryBytes) {
     private static final double USABLE_MEMORY = 0.75;
@@ -25,10 +22,8 @@ record NodeShare(int threads, long memoryBytes) {
     private static final long YOUNG_BYTES_PER_THREAD = 64 << 20;
 
     static NodeShare of(Layout layout) {
-        long machineBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long fairBytes =
-                Math.max(LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * machineBytes / layout.nodes()) - OVERHEAD_BYTES);
+        long fairBytes = Math.max(
+                LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * Machine.memoryBytes() / layout.nodes()) - OVERHEAD_BYTES);
         int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / layout.nodes());
         return new NodeShare(
                 layout.threads() == 0 ? fairThreads : layout.threads(),

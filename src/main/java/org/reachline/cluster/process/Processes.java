@@ -13,6 +13,8 @@ import org.reachline.transport.Peer;
  * wiped or restored at any time.
  */
 final class Processes {
+    static final String CLUSTER_FILE = "cluster.json";
+
     private static final String JAVA_OPTIONS = "REACHLINE_JAVA_OPTIONS";
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -25,7 +27,7 @@ final class Processes {
     }
 
     Path clusterFile() {
-        return root.resolve("cluster.json");
+        return root.resolve(CLUSTER_FILE);
     }
 
     Path data(Peer node) {

@@ -1,0 +1,88 @@
+package org.reachline.cli.option;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.node.Node;
+import org.reachline.transport.Peer;
+import picocli.CommandLine.Option;
+
+/** The options that say what a node is called, and where it is reached. */
+public final class Identity {
+    static final int DEFAULT_PORT = 7400;
+
+    private static final int HIGHEST_PORT = 65_534;
+
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description =
+                    "Unique in the cluster; a catalog member's name brings its address from the connection file. Default: the host name, and the port if given.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "Where the other nodes reach this one. Default: loopback.")
+    private @Nullable String host;
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description =
+                    "The port of its links; a catalog member serves HTTP on the next. Default: " + DEFAULT_PORT + ".")
+    private @Nullable Integer port;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "ADDRESS",
+            description = "The address to bind, such as 0.0.0.0. Default: that of --host.")
+    private @Nullable String listen;
+
+    @Option(
+            names = "--machine",
+            paramLabel = "LABEL",
+            description = "Nodes with the same label fail together. Default: the host name.")
+    private @Nullable String machine;
+
+    public String listenHost(Peer self) {
+        return Objects.requireNonNullElse(listen, self.host());
+    }
+
+    /** A catalog member, known by its name or by its address, takes the rest from the connection file. */
+    public Peer self(ClusterFile cluster) throws IOException {
+        checkArgument(port == null || (port > 0 && port <= HIGHEST_PORT), "--port must be from 1 to %s", HIGHEST_PORT);
+        int chosenPort = Objects.requireNonNullElse(port, DEFAULT_PORT);
+        String chosenName = name != null ? name : Node.hostName() + (port == null ? "" : "-" + port);
+        for (Peer member : cluster.catalog()) {
+            boolean hasItsAddress = member.host().equals(host) && member.port() == chosenPort;
+            if (member.name().equals(chosenName) || (name == null && hasItsAddress)) {
+                checkArgument(
+                        (host == null || host.equals(member.host())) && (port == null || port == member.port()),
+                        "the connection file has %s at %s:%s",
+                        member.name(),
+                        member.host(),
+                        member.port());
+                return new Peer(
+                        member.name(),
+                        member.host(),
+                        member.port(),
+                        Objects.requireNonNullElse(machine, member.machine()));
+            }
+        }
+        checkArgument(
+                host != null
+                        || InetAddress.getByName(cluster.catalog().getFirst().host())
+                                .isLoopbackAddress(),
+                "the cluster spans machines: give --host, the address at which the others reach this node");
+        return new Peer(
+                chosenName,
+                Objects.requireNonNullElse(host, "127.0.0.1"),
+                chosenPort,
+                Objects.requireNonNullElseGet(machine, Node::hostName));
+    }
+}

@@ -69,11 +69,12 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
                 member -> standings().anyMatch(standing -> standing.member().equals(member) && standing.admitted()));
     }
 
-    /** Tells whether a member that knows of a node's departure has made it a member again. */
+    /** Tells whether a node that has left is being added again, or is a member for one that knows that it had left. */
     boolean recalls(Peer node, Departure departure) {
         return standings()
-                .anyMatch(standing ->
-                        departure.isKnownTo(standing) && standing.invited().contains(node));
+                .anyMatch(standing -> standing.group().contains(node)
+                        ? departure.isKnownTo(standing)
+                        : standing.invited().contains(node));
     }
 
     long lastTerm() {

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Departure;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.transport.Peer;
 
 /** Copies that have missed a change of members must not carry on as a catalog of their own. */
@@ -80,6 +82,16 @@ class SecondCatalogTest {
             new CatalogAdmin(group.network.join("operator"), members).replace("new-b", peer("b"));
             awaitTrue(() -> !group.member("a").isMember());
             assertThat(group.get("job")).isEqualTo("new");
+        }
+    }
+
+    @Test
+    void aNodeThatLeftForARecoveryThatWasUndoneCanBeAdded() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            new CatalogFolder(group.folder("b")).noteDeparture(Departure.supersededBy(new Group(2, group.peers())));
+            group.start("b");
+
+            assertThat(group.admin().add(peer("b"))).containsExactly(peer("a"), peer("b"));
         }
     }
 

@@ -44,3 +44,8 @@ Geometric means over three lines, line5-timed and FMS-PT-00010, to 1e7 states.
 These were trials in one class. As landed, split into `Searches` and `SlotWindow`, the ratios were 0.73 to 0.90 on two
 lines, 0.93 on line5-timed, 0.79 to 0.96 on four nets and 1.01 on one with states of two words. FMS-PT-00010 lost, at
 1.07: at that size a long holds only one of its slots.
+
+## Together
+
+`check --no-reuse --threads 1` on the nine lines, one run each beside `1d06273` on the busy machine, took 0.77 to 0.92 of
+its processor time, start-up and compilation included. The geometric mean is 0.86.

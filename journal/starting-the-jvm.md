@@ -51,6 +51,18 @@ Through the launcher, empty store, seconds as median (least) of 7, load about 60
 In a separate series at load 70, the JVM alone took 1.10 s as it was, 1.02 s with the boot class path, 1.15 s without
 any verification, 1.48 s with a dynamic CDS archive and 1.68 s without class linking.
 
+A later log showed the main thread waiting 70 ms for the first search for a logger, which opens every jar, and 20 ms for
+the size of the memory. Two more threads now do those and parse a sample model. An installed copy, empty store, median
+(least) of 15, load 39:
+
+| `check pusher.tnces` | Before | After |
+|---|---|---|
+| 32 cores | 0.65 (0.52) | 0.55 (0.43) |
+| 2 cores | 0.66 (0.51) | 0.69 (0.52) |
+
+Both "after" figures had a further thread that loaded picocli's classes. It was left out, since 32 cores took 0.54 (0.45) s
+without it.
+
 ## The collector
 
 The launcher began with the serial collector and a young generation of 64 MB, for a small footprint. A collector log of

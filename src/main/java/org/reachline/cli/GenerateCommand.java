@@ -109,7 +109,8 @@ final class GenerateCommand {
                             paramLabel = "N",
                             defaultValue = "1e8",
                             converter = CountConverter.class,
-                            description = "States of the largest configuration. Default: 1e8; a full night has 2e9.")
+                            description =
+                                    "Estimated states of the largest configuration. Default: 1e8; a full night has 2e9.")
                     long largest,
             @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.")
                     int revisions,

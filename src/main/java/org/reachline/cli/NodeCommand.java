@@ -65,7 +65,9 @@ final class NodeCommand implements Callable<Integer> {
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), retention);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         try (Node node = Node.start(config);
-                var _ = warmsUp(config) ? WarmUp.start(data.resolve("warm-up"), node::idle) : null) {
+                var _ = warmsUp(listenHost, config.memoryBytes())
+                        ? WarmUp.start(data.resolve("warm-up"), node::idle)
+                        : null) {
             log.info(
                     "{} listens on {}:{}, with {} threads and {} MiB",
                     self.name(),
@@ -84,10 +86,9 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     /** Nodes on loopback or with little memory share their machine, and would slow each other. */
-    private boolean warmsUp(NodeConfig config) {
-        InetAddress address = new InetSocketAddress(config.listenHost(), 0).getAddress();
-        boolean ownMachine =
-                address != null && !address.isLoopbackAddress() && config.memoryBytes() >= LEAST_BYTES_TO_WARM_UP;
+    boolean warmsUp(String listenHost, long memoryBytes) {
+        InetAddress address = new InetSocketAddress(listenHost, 0).getAddress();
+        boolean ownMachine = address != null && !address.isLoopbackAddress() && memoryBytes >= LEAST_BYTES_TO_WARM_UP;
         return Objects.requireNonNullElse(warmUp, ownMachine);
     }
 }

@@ -1,0 +1,25 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class NodeCommandTest {
+    @ParameterizedTest
+    @CsvSource({
+        "--threads=1, 10.0.0.7, 1024, true",
+        "--threads=1, 0.0.0.0, 1024, true",
+        "--threads=1, 10.0.0.7, 1023, false",
+        "--threads=1, 127.0.0.1, 4096, false",
+        "--warm-up, 127.0.0.1, 64, true",
+        "--no-warm-up, 10.0.0.7, 4096, false"
+    })
+    void onlyANodeWithAMachineOfItsOwnWarmsUpUnlessItIsTold(
+            String option, String host, long mebibytes, boolean expected) {
+        NodeCommand command = CommandLine.populateCommand(new NodeCommand(), "--data=unused", option);
+
+        assertThat(command.warmsUp(host, mebibytes << 20)).isEqualTo(expected);
+    }
+}

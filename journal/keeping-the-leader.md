@@ -50,7 +50,7 @@ returned, and now sends one.
   opened again, the time goes into work that is never thrown away.
 
 Two guesses were wrong. A group's 990 names go only to its coordinator, and not through the leader to each member. Pauses for
-garbage collection were at most 0.2 s under load, and 0.5 s at a member's start.
+garbage collection were under 0.3 s under load, and 0.5 s at a member's start.
 
 ## Two nodes of one name
 

@@ -15,6 +15,9 @@ on 32 cores), and each figure is one run. There was no tunnel, so a packet cost 
 | All members are paused for 12 s, so that every node dials again; a seventh of a core | 5 leaders; settled after 36 s | 1 leader; 11 s |
 | An idle leader's share of a core | 26% | 11% |
 
+Afterwards a group of 990 also finished Kanban-PT-00005 with the right count when 300 of its nodes were paused for 14 s, and when
+the leader was killed. In the second run it did not have to restart.
+
 ## Causes
 
 1. **One I/O thread.** Topics had their own links, but Raft's messages waited for the thread behind every handshake and heartbeat.

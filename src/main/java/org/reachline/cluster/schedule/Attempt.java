@@ -43,9 +43,7 @@ final class Attempt {
 
     /** Guesses how many states are still to come, or returns 0. */
     long remainingStates() {
-        long expected = run.expectedStates() - progress.states();
-        // Similar tasks differ a little, so near its end the frontier tells more.
-        return expected > progress.states() / 4 ? expected : outlook.remainingStates(progress);
+        return outlook.remainingStates(progress, run.expectedStates());
     }
 
     boolean trial() {

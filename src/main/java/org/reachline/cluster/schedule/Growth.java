@@ -121,9 +121,10 @@ final class Growth {
         return Math.pow(cores, SCALING);
     }
 
-    /** A narrow graph cannot keep many cores busy, but one whose frontier is much of its states is still widening. */
+    /** A narrow graph cannot keep many cores busy, unless it is still widening. */
     private static int usefulCores(Progress progress) {
-        boolean widening = 8 * progress.frontier() >= progress.states();
-        return widening ? Integer.MAX_VALUE : Math.clamp(progress.frontier() / FRONTIER_PER_CORE, 1, Integer.MAX_VALUE);
+        return Outlook.widening(progress)
+                ? Integer.MAX_VALUE
+                : Math.clamp(progress.frontier() / FRONTIER_PER_CORE, 1, Integer.MAX_VALUE);
     }
 }

@@ -45,9 +45,12 @@ final class Placement {
         return seats.size() >= leastNodes ? seats : List.of();
     }
 
-    /** Takes this many nodes on which nothing else runs, and more while that gives no more than this many cores. */
+    /** Takes this many nodes on which nothing else runs, the largest first, and more while they have too few cores. */
     static List<Seat> onWholeNodes(List<Host> hosts, int cores, int nodes) {
-        List<Host> idle = hosts.stream().filter(host -> host.heldCores == 0).toList();
+        List<Host> idle = hosts.stream()
+                .filter(host -> host.heldCores == 0)
+                .sorted(Comparator.comparingLong(Host::memoryBytes).reversed())
+                .toList();
         return onFreeCores(idle, cores, nodes).stream()
                 .map(seat -> new Seat(seat.host(), seat.host().cores()))
                 .toList();

@@ -21,11 +21,15 @@ final class BatchCodec implements AutoCloseable {
     private static final byte COMPRESSED = 1;
     private static final int MIN_COMPRESSED_BYTES = 1024;
     private static final int LEVEL = 1;
+    // Densely packed states hardly compress, so after a poor result this many batches travel plain.
+    private static final int RESTING_BATCHES = 64;
+    private static final double WORTHWHILE_RATIO = 0.8;
 
     private final Shape shape;
     private @Nullable ZstdCompressCtx compressor;
     private @Nullable ZstdDecompressCtx decompressor;
     private byte[] planes = {};
+    private int resting;
 
     BatchCodec(Shape shape) {
         this.shape = shape;
@@ -33,7 +37,7 @@ final class BatchCodec implements AutoCloseable {
 
     byte[] encode(long[] states, int count, boolean compress) {
         int length = count * shape.bytes();
-        if (!compress || length < MIN_COMPRESSED_BYTES) {
+        if (!compress || length < MIN_COMPRESSED_BYTES || rests()) {
             byte[] bytes = new byte[1 + length + StateBytes.PADDING_BYTES];
             bytes[0] = PLAIN;
             StateBytes.write(shape, states, count, bytes, 1);
@@ -48,7 +52,14 @@ final class BatchCodec implements AutoCloseable {
         }
         byte[] bytes = new byte[1 + (int) Zstd.compressBound(length)];
         bytes[0] = COMPRESSED;
-        return Arrays.copyOf(bytes, 1 + compressor.compressByteArray(bytes, 1, bytes.length - 1, planes, 0, length));
+        int compressed = compressor.compressByteArray(bytes, 1, bytes.length - 1, planes, 0, length);
+        resting = compressed > WORTHWHILE_RATIO * length ? RESTING_BATCHES : 0;
+        return Arrays.copyOf(bytes, 1 + compressed);
+    }
+
+    private boolean rests() {
+        resting = Math.max(0, resting - 1);
+        return resting > 0;
     }
 
     void decode(byte[] bytes, int count, long[] states) {

@@ -61,7 +61,8 @@ the size of the memory. Two more threads now do those and parse a sample model. 
 | 2 cores | 0.66 (0.51) | 0.69 (0.52) |
 
 Both "after" figures had a further thread that loaded picocli's classes. It was left out, since 32 cores took 0.54 (0.45) s
-without it.
+without it. A later series at load 6 gave 0.74 (0.61) s before, 0.64 (0.50) s after, and 0.68 (0.49) s from a checkout. Two
+compiler threads instead of the JVM's choice gave 0.55 (0.42) s. That was left out, since the same command also checks whole nights.
 
 ## The collector
 

@@ -50,8 +50,8 @@ public final class CanonicalTask {
     public Outcome restore(Outcome outcome) {
         List<Share> shares = new ArrayList<>();
         for (int original = 0; original < outcome.shares().size(); original++) {
-            Share share = outcome.shares().get(order.configurations().canonical(original));
-            List<Integer> neverFired = order.nets().get(original).transitions().originalsOf(share.neverFired());
+            Share share = outcome.shares().get(decodedIndex(original));
+            List<Integer> neverFired = restoreTransitions(original, share.neverFired());
             shares.add(new Share(share.states(), share.edges(), neverFired, share.switchOnly()));
         }
         return new Outcome(
@@ -59,6 +59,16 @@ public final class CanonicalTask {
                 shares,
                 outcome.witnesses().stream().map(this::restore).toList(),
                 outcome.work());
+    }
+
+    /** Returns the index that an original configuration has in the decoded task. */
+    public int decodedIndex(int configuration) {
+        return order.configurations().canonical(configuration);
+    }
+
+    /** Turns transitions of the decoded task into those of an original configuration, ascending. */
+    public List<Integer> restoreTransitions(int configuration, List<Integer> transitions) {
+        return order.nets().get(configuration).transitions().originalsOf(transitions);
     }
 
     /** Replaces the decoded task's names in a text by the original ones. */
@@ -83,9 +93,7 @@ public final class CanonicalTask {
         for (Move move : witness.moves()) {
             switch (move) {
                 case Move.Fire fire ->
-                    moves.add(new Move.Fire(
-                            fire.delay(),
-                            order.nets().get(current).transitions().originalsOf(fire.transitions())));
+                    moves.add(new Move.Fire(fire.delay(), restoreTransitions(current, fire.transitions())));
                 case Move.Reconfigure change -> {
                     int index = order.switches().original(change.switchIndex());
                     moves.add(new Move.Reconfigure(change.delay(), index));

@@ -18,33 +18,34 @@ import org.reachline.language.text.DependencyOrder;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.task.Task;
 
 /**
- * A sample of a model's reachable states in which no time can pass, with the steps between them. It holds them all if
- * the model is small; otherwise those that a seeded depth-first search meets within a fixed amount of work.
+ * A sample of a task's reachable states in which no time can pass, with the steps between them. It holds them all if
+ * the task is small; otherwise those that a seeded depth-first search meets within a fixed amount of work.
  */
-final class FrozenStates {
-    /** In places and transitions looked at, summed over edges. */
-    private static final long WORK = 400_000;
-
+public final class FrozenStates implements CycleSample {
     private static final int MOST_EDGES_OF_A_STATE = 64;
 
     private final Map<State, List<Edge>> steps = new LinkedHashMap<>();
 
-    FrozenStates(Model model) {
+    /** The work is counted in places and transitions looked at, summed over edges. */
+    public FrozenStates(Task task, long workLimit) {
+        Model model = task.model();
         Interpreter interpreter = new Interpreter(model);
         SplittableRandom random = new SplittableRandom(0);
         Set<State> visited = new HashSet<>();
-        Deque<State> pending = new ArrayDeque<>(List.of(interpreter.initial()));
+        Deque<State> pending = new ArrayDeque<>();
+        task.entries().forEach(entry -> pending.push(State.declared(model, entry)));
         long work = 0;
-        while (work < WORK && !pending.isEmpty()) {
+        while (work < workLimit && !pending.isEmpty()) {
             State state = pending.pop();
             if (!visited.add(state)) {
                 continue;
             }
             List<Edge> edges = interpreter.firstEdges(state, MOST_EDGES_OF_A_STATE);
             Collections.shuffle(edges, random);
-            edges.forEach(edge -> pending.push(edge.target()));
+            edges.stream().filter(edge -> !edge.leadsOutside()).forEach(edge -> pending.push(edge.target()));
             if (interpreter.longestWait(state) == 0) {
                 steps.put(
                         state,
@@ -61,8 +62,8 @@ final class FrozenStates {
         }
     }
 
-    /** Returns the transitions of one cycle of such states in a configuration. */
-    Optional<List<Integer>> cycleIn(int configuration) {
+    @Override
+    public Optional<List<Integer>> cycleIn(int configuration) {
         List<State> roots = steps.keySet().stream()
                 .filter(state -> state.configuration() == configuration)
                 .toList();

@@ -43,11 +43,11 @@ public final class Warnings {
     /**
      * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
      */
-    public static List<Warning> of(ParsedModel parsed, List<Share> shares) {
+    public static List<Warning> of(ParsedModel parsed, List<Share> shares, CycleSample sample) {
         Warnings warnings = new Warnings(parsed.model(), shares);
         return Stream.of(
                         warnings.unconnected(parsed.openInputs()),
-                        ZeroTimeCycles.find(parsed.model(), shares, warnings.entered),
+                        ZeroTimeCycles.find(parsed.model(), shares, warnings.entered, sample),
                         warnings.neverEntered(),
                         warnings.neverFired(),
                         warnings.switchOnly())

@@ -1,13 +1,11 @@
 package org.reachline.warning;
 
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
@@ -17,8 +15,7 @@ import org.reachline.task.Share;
 final class ZeroTimeCycles {
     private ZeroTimeCycles() {}
 
-    static List<Warning> find(Model model, List<Share> shares, List<Integer> entered) {
-        Supplier<FrozenStates> frozen = Suppliers.memoize(() -> new FrozenStates(model));
+    static List<Warning> find(Model model, List<Share> shares, List<Integer> entered, CycleSample sample) {
         Map<List<Transition>, List<String>> cycles = new LinkedHashMap<>();
         for (int index : entered) {
             Configuration configuration = model.configurations().get(index);
@@ -28,7 +25,7 @@ final class ZeroTimeCycles {
             InstantTransitions instant = new InstantTransitions(
                     configuration, model.rules(), shares.get(index).neverFired());
             instant.unconditionalCycle()
-                    .or(() -> instant.mayCycle() ? frozen.get().cycleIn(index) : Optional.empty())
+                    .or(() -> instant.mayCycle() ? sample.cycleIn(index) : Optional.empty())
                     .map(cycle -> cycle.stream()
                             .sorted()
                             .map(configuration.transitions()::get)

@@ -12,6 +12,7 @@ import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.warning.Warning.Kind;
@@ -136,6 +137,9 @@ class WarningsTest {
 
     private static List<Warning> warnings(String text) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
-        return Warnings.of(parsed, PlainExplorer.explore(parsed.model()).shares());
+        return Warnings.of(
+                parsed,
+                PlainExplorer.explore(parsed.model()).shares(),
+                new FrozenStates(Task.of(parsed.model()), 100_000));
     }
 }

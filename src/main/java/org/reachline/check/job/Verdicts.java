@@ -23,6 +23,7 @@ final class Verdicts {
     private static final Share NEVER_ENTERED = new Share(BigInteger.ZERO, BigInteger.ZERO, List.of(), false);
 
     private final ParsedModel parsed;
+    private final PartCycles cycles;
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
@@ -30,6 +31,7 @@ final class Verdicts {
         this.parsed = parsed;
         Map<Integer, PartAnswer> byConfiguration = new HashMap<>();
         answers.forEach(answer -> answer.shares().keySet().forEach(index -> byConfiguration.put(index, answer)));
+        cycles = new PartCycles(byConfiguration, answers.size());
         for (int index = 0; index < parsed.model().configurations().size(); index++) {
             PartAnswer answer = byConfiguration.get(index);
             Share share = answer == null
@@ -52,7 +54,7 @@ final class Verdicts {
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),
                 configurations,
-                Warnings.of(parsed, shares),
+                Warnings.of(parsed, shares, cycles),
                 label.timed(work));
     }
 

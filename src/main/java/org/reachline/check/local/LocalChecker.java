@@ -33,6 +33,9 @@ public final class LocalChecker implements AutoCloseable {
     /** Models are read only as they are needed to keep the threads busy, since each takes room. */
     private static final int OPEN_JOBS_PER_THREAD = 4;
 
+    /** These read models faster than their tasks are answered. More only slow each other while the code is cold. */
+    private static final int MOST_DRIVER_THREADS = 8;
+
     private final Planner planner;
     private final LocalExplorer explorer;
     private final LocalRunner runner;
@@ -55,7 +58,7 @@ public final class LocalChecker implements AutoCloseable {
         runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
-        drivers = new DriverThreads(threads);
+        drivers = new DriverThreads(Math.min(threads, MOST_DRIVER_THREADS));
     }
 
     /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */

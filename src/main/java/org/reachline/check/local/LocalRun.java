@@ -19,6 +19,8 @@ final class LocalRun implements TaskRun {
 
     final byte[] task;
     final CheckOptions options;
+    /** A similar task took long to compose. */
+    final boolean lengthy;
 
     boolean confirmed;
 
@@ -41,10 +43,11 @@ final class LocalRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final Stopwatch sinceNeighbour = Stopwatch.createUnstarted();
 
-    LocalRun(LocalRunner runner, byte[] task, CheckOptions options) {
+    LocalRun(LocalRunner runner, byte[] task, CheckOptions options, boolean lengthy) {
         this.runner = runner;
         this.task = task;
         this.options = options;
+        this.lengthy = lengthy;
     }
 
     int threads() {

@@ -19,7 +19,7 @@ record NodeShare(int threads, long memoryBytes) {
     private static final int YOUNG_FRACTION = 16;
 
     private static final long LEAST_YOUNG_BYTES = 16 << 20;
-    private static final long YOUNG_BYTES_PER_THREAD = 64 << 20;
+    private static final long YOUNG_BYTES_PER_THREAD = 24 << 20;
 
     static NodeShare of(Layout layout) {
         long fairBytes = Math.max(

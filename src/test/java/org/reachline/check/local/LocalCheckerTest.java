@@ -134,6 +134,31 @@ final class LocalCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"x, y", "y, x"})
+    void aHandshakeThatTakesNoTimeIsNamedInEachRevisionsOwnTerms(String asker, String answerer) {
+        String text = """
+                module Timer { place a = 1 transition tick : a[5, inf] -> a }
+                module Ask { input condition ack output condition req = b place a = 1, b
+                  transition raise : a -> b when not ack transition drop : b -> a when ack }
+                module Answer { input condition req output condition ack = b place a = 1, b
+                  transition up : a -> b when req transition down : b -> a when not req }
+                configuration Idle { instance t : Timer }
+                configuration Busy extends Idle { instance ASK : Ask instance ANSWER : Answer
+                  connect ASK.req -> ANSWER.req connect ANSWER.ack -> ASK.ack }
+                initial Idle switch go : Idle -> Busy switch stop : Busy -> Idle
+                """.replace("ASK", asker).replace("ANSWER", answerer);
+        try (LocalChecker checker = new LocalChecker(data, 2, MEMORY_BYTES)) {
+            Result.Complete result = Expectations.assertRight(
+                    start(checker, text, CheckOptions.DEFAULT).result().join(), Models.parse(text));
+
+            assertThat(result.warnings())
+                    .singleElement()
+                    .asString()
+                    .contains(asker + ".raise", asker + ".drop", "takes no time", "in Busy");
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"AUTO", "COMPOSE", "EXPLORE"})
     void theEditedModuleAloneIsNamedEvenIfTheEditChangesTheUnitOfTime(Method method) {
         checkAlone(Models.PUSHER, options(true, method));

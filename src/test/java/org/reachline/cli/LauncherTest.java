@@ -98,6 +98,18 @@ class LauncherTest {
                 .doesNotContain(ClusterFile.read(clusterFile()).credentials().secret());
     }
 
+    @Test
+    void aNodeNeedsNoTemporaryFolderForItsNativeLibraries() throws Exception {
+        List<String> program = List.of("env", "REACHLINE_JAVA_OPTIONS=-Djava.io.tmpdir=/dev/null", "./reachline");
+        try {
+            launch(program, "cluster", "up", "--nodes", 1, "--threads", 1, "--data", "alone")
+                    .expect(0);
+            reachline("check", "--cluster", "alone/cluster.json", pusher).expect(1);
+        } finally {
+            reachline("cluster", "down", "--data", "alone").expect(0);
+        }
+    }
+
     private static void kill(String name) throws Exception {
         JsonNode node = nodes().valueStream()
                 .filter(one -> one.get("name").asText().equals(name))

@@ -12,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.JobService;
@@ -23,8 +22,6 @@ import org.reachline.cluster.worker.Worker;
 import org.reachline.transport.NettyTransport;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One running node. Thread-safe.
@@ -33,7 +30,6 @@ import org.slf4j.LoggerFactory;
  * #close} or by a kill, costs only time.
  */
 public final class Node implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final String CATALOG_FOLDER = "catalog";
     private static final long POLL_MILLIS = 1_000;
 
@@ -64,9 +60,6 @@ public final class Node implements AutoCloseable {
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
         transport.converse(Topic.SCHEDULE, loop.start(roles));
-        var _ = whenCatalogMember()
-                .thenCompose(_ -> when(catalog::caughtUp))
-                .thenRun(() -> LOG.info("This catalog member has caught up"));
     }
 
     /** Prepares the folder of one of a new cluster's catalog members. This is done once, before its first start. */
@@ -106,7 +99,9 @@ public final class Node implements AutoCloseable {
 
     /** Completes when this node is a member of the catalog, which for most nodes is never. */
     public CompletableFuture<Void> whenCatalogMember() {
-        return when(catalog::isMember);
+        CompletableFuture<Void> joined = new CompletableFuture<>();
+        pollMembership(joined);
+        return joined;
     }
 
     @Override
@@ -115,18 +110,12 @@ public final class Node implements AutoCloseable {
         parts.close();
     }
 
-    private CompletableFuture<Void> when(BooleanSupplier condition) {
-        CompletableFuture<Void> met = new CompletableFuture<>();
-        poll(condition, met);
-        return met;
-    }
-
-    private void poll(BooleanSupplier condition, CompletableFuture<Void> met) {
-        if (condition.getAsBoolean()) {
-            met.complete(null);
+    private void pollMembership(CompletableFuture<Void> joined) {
+        if (catalog.isMember()) {
+            joined.complete(null);
         } else if (!closed) {
             CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
-                    .execute(() -> poll(condition, met));
+                    .execute(() -> pollMembership(joined));
         }
     }
 

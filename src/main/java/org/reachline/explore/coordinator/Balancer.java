@@ -12,8 +12,10 @@ import org.reachline.explore.table.Shape;
 
 /**
  * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
- * state's lowest bits as share it out evenly, and in proportion to the workers' speed. A new layout costs sending every
- * state again, so none is chosen near the end, and states are gathered only once being spread has wasted as much. Used by the coordinator's thread.
+ * state's lowest bits as share it out evenly, and in proportion to the workers' speed. Used by the coordinator's thread.
+ *
+ * <p>New weights move few states. Any other change sends every state again, so it is not made near the end, and states
+ * are gathered only once being spread has wasted as much time.
  */
 final class Balancer {
     private static final int SAMPLE_STATES = 1 << 14;
@@ -25,8 +27,7 @@ final class Balancer {
     private static final int WORTHWHILE_BITS = 3;
     private static final int LEAST_FRONTIER_FRACTION = 50;
     private static final double MAX_SKEW = 1.2;
-    private static final double MAX_SLOWNESS = 1.7;
-    private static final long LEAST_TIMING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final double MAX_SLOWNESS = 1.2;
 
     private final Group group;
     private final Shape shape;
@@ -36,13 +37,15 @@ final class Balancer {
     private int leastOwnerBits = 1;
     private long narrowSinceNanos;
     private long surveyedStates;
-    private boolean relieved;
+    private long timingNanos;
+    private long exploringSinceNanos;
     private long patienceNanos = MIN_WASTE_NANOS;
 
     /** The first layout has this epoch, and uses every worker if {@code spread} is set or the checkpoint is large. */
     Balancer(Session session, Shape shape, Manifest base, boolean spread, int epoch) {
         this.shape = shape;
         group = session.group();
+        timingNanos = session.environment().limits().timingNanos();
         int wide = session.environment().limits().wideStates();
         wideStates = (long) wide * (group.nodes() > 1 ? NETWORK_WIDTH_FACTOR : 1) + (long) wide / 16 * group.workers();
         // Only other nodes bring more memory.
@@ -50,7 +53,7 @@ final class Balancer {
                 ? Long.MAX_VALUE
                 : session.environment().memory().limitBytes() / 8 / shape.bytes();
         int owners = spread || base.states() >= 4 * wideStates ? group.workers() : 1;
-        layout = new Layout(epoch, Math.min(base.ownerBits(), shape.stateBits()), equalWeights(owners));
+        layout = new Layout(epoch, Math.min(base.ownerBits(), shape.stateBits()), equalWeights(owners), false);
     }
 
     Layout layout() {
@@ -64,6 +67,7 @@ final class Balancer {
 
     /** Starts the clocks of a layout that has just been restored. */
     void exploringFrom(long nowNanos) {
+        exploringSinceNanos = nowNanos;
         narrowSinceNanos = nowNanos;
     }
 
@@ -105,29 +109,24 @@ final class Balancer {
             return change(shape.stateBits(), equalWeights(1));
         }
         boolean nearTheEnd = counts.frontier() < counts.visited() / LEAST_FRONTIER_FRACTION;
-        return !nearTheEnd
-                && (spreadHotStates(counts, loads)
-                        || relieveSlowOwners(counts, loads)
-                        || keepMoreAtHome(counts, loads));
+        return (!nearTheEnd && (spreadHotStates(counts, loads) || keepMoreAtHome(counts, loads)))
+                || relieveSlowOwners(counts, loads, nowNanos);
     }
 
     /** While all are busy, or early on, skew only shows which workers have run ahead. */
     private boolean spreadHotStates(Counts counts, List<Note.Load> loads) {
         boolean othersWait = counts.busiestNanos() > MAX_SKEW * counts.busyNanos() / layout.owners();
         boolean early = counts.visited() <= 2 * EARLY_STATES_PER_OWNER * layout.owners();
-        if (layout.ownerBits() == shape.stateBits() || early || !othersWait || skew(counts, loads) <= MAX_SKEW) {
+        if (layout.ownerBits() == shape.stateBits() || early || !othersWait || skew(loads) <= MAX_SKEW) {
             return false;
         }
         leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
         return change(ownerBits(loads), layout.weights());
     }
 
-    /** A new layout costs nearly as much as the work so far, so speeds are judged once, early. */
-    private boolean relieveSlowOwners(Counts counts, List<Note.Load> loads) {
-        if (group.nodes() == 1
-                || relieved
-                || counts.busiestNanos() < LEAST_TIMING_NANOS
-                || counts.busiestNanos() > 3 * LEAST_TIMING_NANOS) {
+    /** Speeds matter only while some owner is kept busy. Each change is based on a longer timing than the last. */
+    private boolean relieveSlowOwners(Counts counts, List<Note.Load> loads, long nowNanos) {
+        if (group.nodes() == 1 || counts.busiestNanos() < Math.max(timingNanos, (nowNanos - exploringSinceNanos) / 2)) {
             return false;
         }
         Speeds speeds = new Speeds(loads, layout.owners());
@@ -135,8 +134,9 @@ final class Balancer {
         if (speeds.nanosPerState(layout.weights()) <= MAX_SLOWNESS * speeds.nanosPerState(weights)) {
             return false;
         }
-        relieved = true;
-        return change(layout.ownerBits(), weights);
+        timingNanos *= 4;
+        layout = new Layout(layout.epoch() + 1, layout.ownerBits(), weights, true);
+        return true;
     }
 
     private boolean keepMoreAtHome(Counts counts, List<Note.Load> loads) {
@@ -149,7 +149,7 @@ final class Balancer {
     }
 
     private boolean change(int ownerBits, int[] weights) {
-        layout = new Layout(layout.epoch() + 1, ownerBits, weights);
+        layout = new Layout(layout.epoch() + 1, ownerBits, weights, false);
         return true;
     }
 
@@ -161,11 +161,11 @@ final class Balancer {
         return IntStream.range(0, owners).map(_ -> Speeds.FULL_WEIGHT).toArray();
     }
 
-    /** Returns the states of the fullest owner, against what its weight gives it. */
-    private double skew(Counts counts, List<Note.Load> loads) {
-
+    /** Returns the most states that one owner has found, against what its weight gives it. */
+    private double skew(List<Note.Load> loads) {
+        long found = loads.stream().mapToLong(Note.Load::found).sum();
         return loads.stream()
-                .mapToDouble(load -> load.visited() / (counts.visited() * layout.shareOf(load.worker())))
+                .mapToDouble(load -> load.found() / ((found + 1) * layout.shareOf(load.worker())))
                 .max()
                 .orElse(1);
     }

@@ -11,18 +11,21 @@ final class Speeds {
 
     private static final int LEAST_WEIGHT = FULL_WEIGHT / 8;
 
+    // A fast owner has no more memory than the others.
+    private static final int MOST_WEIGHT = FULL_WEIGHT * 5 / 4;
+
     private final double[] statesPerNano;
 
     Speeds(List<Note.Load> loads, int owners) {
         statesPerNano = new double[owners];
-        loads.forEach(load -> statesPerNano[load.worker()] = (load.visited() + 1.0) / (load.busyNanos() + 1.0));
+        loads.forEach(load -> statesPerNano[load.worker()] = (load.found() + 1.0) / (load.busyNanos() + 1.0));
     }
 
-    /** Returns the weights under which all would end together, but none above the median owner's. */
+    /** Returns the weights under which all would end together, but none far above the mean. */
     int[] fairWeights() {
-        double median = DoubleStream.of(statesPerNano).sorted().toArray()[statesPerNano.length / 2];
+        double mean = DoubleStream.of(statesPerNano).average().orElseThrow();
         return DoubleStream.of(statesPerNano)
-                .mapToInt(speed -> Math.clamp(Math.round(FULL_WEIGHT * speed / median), LEAST_WEIGHT, FULL_WEIGHT))
+                .mapToInt(speed -> Math.clamp(Math.round(FULL_WEIGHT * speed / mean), LEAST_WEIGHT, MOST_WEIGHT))
                 .toArray();
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.explore.group;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.reachline.explore.message.Layout;
@@ -15,26 +14,57 @@ public final class Ownership {
 
     private final long[] masks;
     private final int shift;
+    private final long salt;
     private final short[] owners;
 
-    public Ownership(Shape shape, Layout layout) {
+    /**
+     * Each attempt has partitions of its own. Otherwise a resumed worker would send its whole log to one or two owners,
+     * whose credit would hold it back.
+     */
+    public Ownership(Shape shape, Layout layout, long attempt) {
         masks = masks(shape, layout.ownerBits());
+        salt = mix(attempt) | 1;
         int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(layout.owners() * PARTITIONS_PER_OWNER - 1);
         shift = Long.SIZE - partitionBits;
-        owners = new short[1 << partitionBits];
-        long total = IntStream.of(layout.weights()).asLongStream().sum();
+        owners = deal(1 << partitionBits, layout.weights());
+    }
+
+    /** Each owner has an equal block of partitions, and passes on what exceeds its weight. So new weights move few. */
+    private static short[] deal(int partitions, int[] weights) {
+        int[] room = quotas(partitions, weights);
+        short[] table = new short[partitions];
+        BitSet passedOn = new BitSet();
+        for (int partition = 0; partition < partitions; partition++) {
+            int owner = (int) ((long) partition * weights.length / partitions);
+            table[partition] = (short) owner;
+            passedOn.set(partition, room[owner]-- <= 0);
+        }
+        int taker = 0;
+        for (int partition : passedOn.stream().toArray()) {
+            do {
+                taker = (taker + 1) % weights.length;
+            } while (room[taker] <= 0);
+            room[taker]--;
+            table[partition] = (short) taker;
+        }
+        return table;
+    }
+
+    private static int[] quotas(int partitions, int[] weights) {
+        long total = IntStream.of(weights).asLongStream().sum();
+        int[] quotas = new int[weights.length];
         long before = 0;
-        for (int owner = 0; owner < layout.owners(); owner++) {
-            long after = before + layout.weights()[owner];
-            Arrays.fill(owners, (int) (before * owners.length / total), (int) (after * owners.length / total), (short)
-                    owner);
+        for (int owner = 0; owner < weights.length; owner++) {
+            long after = before + weights[owner];
+            quotas[owner] = (int) (Math.ceilDiv(after * partitions, total) - Math.ceilDiv(before * partitions, total));
             before = after;
         }
+        return quotas;
     }
 
     /** Returns the owner of the state whose first word is {@code states[offset]}. */
     public int ownerOf(long[] states, int offset) {
-        return owners[(int) (hash(masks, states, offset) >>> shift)];
+        return owners[(int) (hash(masks, states, offset) * salt >>> shift)];
     }
 
     /** Returns the masks that select a state's lowest bits, without its hint: one for each word that has any. */

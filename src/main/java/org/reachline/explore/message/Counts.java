@@ -1,11 +1,11 @@
 package org.reachline.explore.message;
 
 /**
- * The counters of a subtree. All but {@code frontier} and {@code bytesSent} start at 0 with each layout.
+ * The counters of a subtree. All but {@code visited}, {@code frontier} and {@code bytesSent} start at 0 with each layout.
  *
  * @param sent states sent to other workers, or waiting to leave
  * @param received states from other workers that have been through the visited set
- * @param visited states in the visited sets
+ * @param visited states that their owners have in their visited sets
  * @param frontier logged states that are not expanded
  * @param unrestored logged states not yet sent to their owners under this layout
  * @param busiestNanos the longest time that one worker was busy

@@ -7,8 +7,9 @@ import java.util.stream.IntStream;
  *
  * @param ownerBits how many of a state's lowest bits choose its partition
  * @param weights for each worker that owns states, its share of the partitions
+ * @param reweighed whether only the weights differ from the last layout, so that the visited sets are kept
  */
-public record Layout(int epoch, int ownerBits, int[] weights) {
+public record Layout(int epoch, int ownerBits, int[] weights, boolean reweighed) {
     public int owners() {
         return weights.length;
     }

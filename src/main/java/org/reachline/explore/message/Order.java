@@ -19,7 +19,7 @@ public sealed interface Order {
     record Reset(byte[] encoding, List<Adoption> adoptions, List<Peer> holders, boolean newcomersOnly)
             implements Order {}
 
-    /** Empties the visited sets and takes on new owners. Restoring this many states follows. */
+    /** Takes on new owners for this many states. Restoring follows. */
     record Arrange(Layout layout, long states) implements Order {}
 
     /** Enters a phase, or stays in it. */
@@ -38,7 +38,7 @@ public sealed interface Order {
     enum Phase {
         /** Nothing. */
         HOLD,
-        /** Every logged state, once, to its owner's visited set. */
+        /** Every logged state that its owner's visited set lacks, once. */
         RESTORE,
         /** The successors of unexpanded states. */
         EXPLORE

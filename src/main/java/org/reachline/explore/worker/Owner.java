@@ -12,7 +12,6 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Slice;
-import org.reachline.explore.table.VisitedSet;
 import org.reachline.graph.StateBuffer;
 
 /**
@@ -33,27 +32,32 @@ final class Owner implements AutoCloseable {
     private final int batchWords;
     private final Sorter sorter;
     private final Exchange exchange;
-    private final VisitedSet visited;
+    private final Holding holding;
     private final StateBuffer buffer = new StateBuffer();
 
     /** The states that have been read since the sorter was last emptied. */
     private @Nullable Slice sorted;
 
     private boolean restoring;
+    private long found;
     private long busyNanos;
 
-    Owner(Session session, int self, Search search, Order.Arrange order, BiConsumer<Integer, Message> network) {
+    Owner(
+            Session session,
+            int self,
+            Search search,
+            Layout layout,
+            Holding holding,
+            BiConsumer<Integer, Message> network) {
         this.session = session;
         this.self = self;
         this.search = search;
-        layout = order.layout();
+        this.layout = layout;
+        this.holding = holding;
         words = search.shape().words();
         batchWords = session.environment().limits().batchWords();
-        sorter = new Sorter(search.shape(), layout);
+        sorter = new Sorter(search.shape(), layout, holding.ownership());
         exchange = new Exchange(session, self, search.shape(), layout, network);
-        visited = new VisitedSet(
-                search.shape(), session.environment().memory(), (long) (order.states() * layout.shareOf(self)));
-
         search.log().rewind();
     }
 
@@ -70,17 +74,17 @@ final class Owner implements AutoCloseable {
         return new Counts(
                 exchange.sent() + sorter.states(),
                 exchange.received(),
-                visited.size(),
+                holding.states(),
                 log.frontier().remaining(),
                 log.unrestored().remaining(),
                 bytesSent,
                 busyNanos,
                 busyNanos,
-                visited.size());
+                holding.states());
     }
 
     Note.Load load(int sampleStates) {
-        return new Note.Load(self, visited.size(), busyNanos, search.log().sample(sampleStates));
+        return new Note.Load(self, found, busyNanos, search.log().sample(sampleStates));
     }
 
     /** Takes in the waiting batches, works on some logged states, and returns the nanoseconds that it may then rest. */
@@ -109,8 +113,11 @@ final class Owner implements AutoCloseable {
     }
 
     private void takeIn(long[] states, int count, Slice parents) {
-        int fresh = visited.keepNew(states, count);
-        if (!parents.equals(Slice.RESTORED)) {
+        if (parents.equals(Slice.RESTORED)) {
+            holding.restore(states, count);
+        } else {
+            int fresh = holding.keepNew(states, count);
+            found += fresh;
             search.log().append(states, fresh, parents);
         }
     }
@@ -158,7 +165,7 @@ final class Owner implements AutoCloseable {
     }
 
     private int restore(long[] states, int from, int to) {
-        sorter.add(states, from, to);
+        holding.sortLacking(states, from, to, sorter);
         takeInOwn(Slice.RESTORED);
         return to;
     }
@@ -184,7 +191,7 @@ final class Owner implements AutoCloseable {
 
     @Override
     public void close() {
-        visited.close();
+
         exchange.close();
     }
 }

@@ -13,8 +13,8 @@ final class Sorter {
     private final long[][] buffers;
     private final int[] lengths;
 
-    Sorter(Shape shape, Layout layout) {
-        ownership = new Ownership(shape, layout);
+    Sorter(Shape shape, Layout layout, Ownership ownership) {
+        this.ownership = ownership;
         words = shape.words();
         buffers = new long[layout.owners()][0];
         lengths = new int[layout.owners()];

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Group;
+import org.reachline.explore.group.Ownership;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Counts;
+import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
@@ -27,6 +29,7 @@ public final class Worker extends Actor {
     private int[] children = {};
     private Order.Phase phase = Order.Phase.HOLD;
     private @Nullable Search search;
+    private @Nullable Holding holding;
     private @Nullable Owner owner;
     private @Nullable Walker walker;
     private Message.@Nullable Report report;
@@ -100,6 +103,7 @@ public final class Worker extends Actor {
             return;
         }
         dropOwner();
+        dropHolding();
         outgrown = false;
         session.group().meet(reset.holders());
         search = new Search(
@@ -121,7 +125,24 @@ public final class Worker extends Actor {
 
     private void arrange(Order.Arrange order) {
         dropOwner();
-        owner = new Owner(session, self, requireNonNull(search), order, this::send);
+        Layout layout = order.layout();
+        Search current = requireNonNull(search);
+        Ownership ownership = new Ownership(current.shape(), layout, session.attempt());
+        if (layout.reweighed()) {
+            requireNonNull(holding).reweigh(ownership);
+        } else {
+            dropHolding();
+            holding = new Holding(current.shape(), session.environment().memory(), ownership, (long)
+                    (order.states() * layout.shareOf(self)));
+        }
+        owner = new Owner(session, self, current, layout, holding, this::send);
+    }
+
+    private void dropHolding() {
+        if (holding != null) {
+            holding.close();
+            holding = null;
+        }
     }
 
     private void dropOwner() {
@@ -192,6 +213,7 @@ public final class Worker extends Actor {
     private void leave() {
         end();
         dropOwner();
+        dropHolding();
         search = null;
         for (int child : children) {
             send(child, new Message.Stop());

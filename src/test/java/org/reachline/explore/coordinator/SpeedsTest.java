@@ -17,15 +17,15 @@ class SpeedsTest {
     }
 
     @Test
-    void aSlowOwnerGetsLessAndAFastOneNoMore() {
+    void aSlowOwnerGetsLessAndAFastOneALittleMore() {
         Speeds speeds = of(4_000_000, 1_000_000, 4_000_000, 9_000_000, 4_000_000);
-        assertThat(speeds.fairWeights()).containsExactly(1000, 250, 1000, 1000, 1000);
+        assertThat(speeds.fairWeights()).containsExactly(909, 227, 909, 1250, 909);
         assertThat(speeds.nanosPerState(speeds.fairWeights()))
                 .isLessThan(speeds.nanosPerState(new int[] {1, 1, 1, 1, 1}) / 3);
     }
 
     @Test
     void anOwnerThatStandsStillKeepsAPart() {
-        assertThat(of(0, 1_000_000, 1_000_000).fairWeights()).containsExactly(125, 1000, 1000);
+        assertThat(of(0, 1_000_000, 1_000_000).fairWeights()).containsExactly(125, 1250, 1250);
     }
 }

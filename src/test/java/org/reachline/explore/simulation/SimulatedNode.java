@@ -30,10 +30,16 @@ final class SimulatedNode implements Environment, TaskSource {
     private final Timeline timeline;
     private final Peer self;
     private final MemoryPool memory = new MemoryPool(1L << 30);
+
+    /** How far each look at the clock moves it on. */
+    private final long readingNanos;
+
+    private long aheadNanos;
     private long pausedUntilNanos;
     private boolean crashed;
 
-    SimulatedNode(Simulation world, Peer self, SimulatedDisk disk) {
+    SimulatedNode(Simulation world, Peer self, SimulatedDisk disk, long readingNanos) {
+        this.readingNanos = readingNanos;
         this.world = world;
         this.self = self;
         this.disk = disk;
@@ -73,7 +79,8 @@ final class SimulatedNode implements Environment, TaskSource {
 
     @Override
     public long nanoTime() {
-        return timeline.nowNanos();
+        aheadNanos += readingNanos;
+        return timeline.nowNanos() + aheadNanos;
     }
 
     @Override

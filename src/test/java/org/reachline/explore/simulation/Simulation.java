@@ -55,17 +55,25 @@ final class Simulation {
     private final List<SimulatedNode> lives = new ArrayList<>();
     private final Deque<byte[]> committed = new ArrayDeque<>();
     private final double dropChance;
+    private final boolean uneven;
+    int reweighings;
     private int faultsLeft;
     private long attempt;
     private Exploration current;
 
-    Simulation(long seed, Task task, int nodeCount) {
+    /** With {@code uneven} nodes, work takes time, and more on some than on others. */
+    Simulation(long seed, Task task, int nodeCount, boolean uneven) {
+        this.uneven = uneven;
         this.task = task;
         random = new SplittableRandom(seed);
         timeline = new Timeline(random);
         graphs = new TightGraphs(new PackedGraphs(task, Store.NONE), Math.max(0, random.nextInt(-2, 3)));
         limits = new Limits(
-                8 << random.nextInt(5), 2 << random.nextInt(4), 16 << random.nextInt(5), 1 << random.nextInt(4));
+                8 << random.nextInt(5),
+                2 << random.nextInt(4),
+                16 << random.nextInt(5),
+                1 << random.nextInt(4),
+                100_000);
         int machines = 1 + random.nextInt(nodeCount);
         peers = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))
@@ -95,6 +103,10 @@ final class Simulation {
 
     /** Requires that no worker on another node is asked to join twice, since its node may restart in between. */
     void sending(Envelope envelope) {
+        if (envelope.message() instanceof Message.Wave(int _, Order.Arrange arrange)
+                && arrange.layout().reweighed()) {
+            reweighings++;
+        }
         if (envelope.message() instanceof Message.Wave(int _, Order.Join _)
                 && !called.add(new Seat(envelope.attempt(), envelope.to()))) {
             breaches.add("worker " + envelope.to() + " was asked to join twice");
@@ -108,7 +120,7 @@ final class Simulation {
     }
 
     private void boot(Peer peer, SimulatedDisk disk) {
-        lives.add(new SimulatedNode(this, peer, disk));
+        lives.add(new SimulatedNode(this, peer, disk, uneven ? 50_000L << 5 * random.nextInt(3) : 0));
         nodes.put(peer, lives.getLast());
     }
 

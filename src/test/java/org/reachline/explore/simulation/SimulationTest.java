@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomModels;
 
@@ -15,11 +17,12 @@ class SimulationTest {
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
     private static final int GRID_NODES = 72;
 
-    @Test
-    void everyAnswerIsRightWhateverFails() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyAnswerIsRightWhateverFails(boolean uneven) {
         List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
-                .mapToObj(SimulationTest::failureOf)
+                .mapToObj(seed -> failureOf(seed, uneven))
                 .flatMap(Optional::stream)
                 .toList();
         assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
@@ -28,8 +31,8 @@ class SimulationTest {
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
-            Simulation first = simulate(seed);
-            Simulation second = simulate(seed);
+            Simulation first = simulate(seed, false);
+            Simulation second = simulate(seed, false);
             assertThat(second.timeline.added()).isEqualTo(first.timeline.added());
             assertThat(second.answers).isEqualTo(first.answers);
         }
@@ -38,21 +41,29 @@ class SimulationTest {
     @Test
     void someRunsResumeFromACheckpoint() {
         assertThat(LongStream.range(0, 100)
-                        .anyMatch(
-                                seed -> simulate(seed).answers.getFirst().work().resumedStates() > 0))
+                        .anyMatch(seed ->
+                                simulate(seed, false).answers.getFirst().work().resumedStates() > 0))
                 .isTrue();
     }
 
-    private static Simulation simulate(long seed) {
-        Simulation simulation =
-                new Simulation(seed, RandomModels.task(seed), seed % 50 == 49 ? GRID_NODES : 1 + (int) (seed % 6));
+    @Test
+    void someUnevenNodesAreGivenOtherWeights() {
+        assertThat(LongStream.range(0, 300)
+                        .filter(seed -> simulate(seed, true).reweighings > 0)
+                        .limit(10))
+                .hasSize(10);
+    }
+
+    private static Simulation simulate(long seed, boolean uneven) {
+        Simulation simulation = new Simulation(
+                seed, RandomModels.task(seed), seed % 50 == 49 ? GRID_NODES : 1 + (int) (seed % 6), uneven);
         simulation.run();
         return simulation;
     }
 
-    private static Optional<String> failureOf(long seed) {
+    private static Optional<String> failureOf(long seed, boolean uneven) {
         try {
-            Simulation simulation = simulate(seed);
+            Simulation simulation = simulate(seed, uneven);
             assertThat(simulation.breaches).as("breaches").isEmpty();
             assertThat(simulation.answers).as("answers").isNotEmpty();
             simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.task, answer));

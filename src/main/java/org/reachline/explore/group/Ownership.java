@@ -64,7 +64,7 @@ public final class Ownership {
 
     /** Returns the owner of the state whose first word is {@code states[offset]}. */
     public int ownerOf(long[] states, int offset) {
-        return owners[(int) (hash(masks, states, offset) * salt >>> shift)];
+        return owners[(int) ((hash(masks, states, offset) * salt) >>> shift)];
     }
 
     /** Returns the masks that select a state's lowest bits, without its hint: one for each word that has any. */

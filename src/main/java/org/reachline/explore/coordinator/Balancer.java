@@ -113,11 +113,12 @@ final class Balancer {
                 || relieveSlowOwners(counts, loads, nowNanos);
     }
 
-    /** While all are busy, or early on, skew only shows which workers have run ahead. */
+    /** While all are busy, or early in a layout, skew only shows which workers have run ahead. */
     private boolean spreadHotStates(Counts counts, List<Note.Load> loads) {
         boolean othersWait = counts.busiestNanos() > MAX_SKEW * counts.busyNanos() / layout.owners();
-        boolean early = counts.visited() <= 2 * EARLY_STATES_PER_OWNER * layout.owners();
-        if (layout.ownerBits() == shape.stateBits() || early || !othersWait || skew(loads) <= MAX_SKEW) {
+        long found = loads.stream().mapToLong(Note.Load::found).sum();
+        boolean early = found <= Math.max(2 * EARLY_STATES_PER_OWNER * layout.owners(), counts.visited() * 2 / 3);
+        if (layout.ownerBits() == shape.stateBits() || early || !othersWait || skew(loads, found) <= MAX_SKEW) {
             return false;
         }
         leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
@@ -162,10 +163,9 @@ final class Balancer {
     }
 
     /** Returns the most states that one owner has found, against what its weight gives it. */
-    private double skew(List<Note.Load> loads) {
-        long found = loads.stream().mapToLong(Note.Load::found).sum();
+    private double skew(List<Note.Load> loads, long found) {
         return loads.stream()
-                .mapToDouble(load -> load.found() / ((found + 1) * layout.shareOf(load.worker())))
+                .mapToDouble(load -> load.found() / (found * layout.shareOf(load.worker())))
                 .max()
                 .orElse(1);
     }

@@ -9,8 +9,9 @@ import org.reachline.explore.table.Shape;
 
 /** Finds, from a sample of states, how few of their lowest bits share them out evenly. The fewer, the more stay home. */
 final class OwnerBits {
-    private static final int CLASSES_PER_OWNER = 2000;
-    private static final int MAX_CLASSES = 150_000;
+    // Equally likely values of the bits. The sample is of a young graph, so the whole has more.
+    private static final int CLASSES_PER_OWNER = 400;
+    private static final int SPARE_CLASSES = 8_000;
 
     private final Shape shape;
     private final long[] sample;
@@ -28,7 +29,7 @@ final class OwnerBits {
         int high = shape.stateBits();
         while (low < high) {
             int middle = (low + high) / 2;
-            if (agreement(middle) * Math.min(CLASSES_PER_OWNER * owners, MAX_CLASSES) <= 1) {
+            if (agreement(middle) * (SPARE_CLASSES + CLASSES_PER_OWNER * owners) <= 1) {
                 high = middle;
             } else {
                 low = middle + 1;

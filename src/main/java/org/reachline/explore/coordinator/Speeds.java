@@ -5,7 +5,10 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.reachline.explore.message.Note;
 
-/** How fast each owner takes in states, measured over the time that it was busy. */
+/**
+ * How fast each owner expands states, over the time that it was busy. Owners take in batches first, so one that is
+ * overloaded shows here, and is relieved enough to catch up.
+ */
 final class Speeds {
     static final int FULL_WEIGHT = 1000;
 
@@ -18,7 +21,7 @@ final class Speeds {
 
     Speeds(List<Note.Load> loads, int owners) {
         statesPerNano = new double[owners];
-        loads.forEach(load -> statesPerNano[load.worker()] = (load.found() + 1.0) / (load.busyNanos() + 1.0));
+        loads.forEach(load -> statesPerNano[load.worker()] = (load.expanded() + 1.0) / (load.busyNanos() + 1.0));
     }
 
     /** Returns the weights under which all would end together, but none far above the mean. */

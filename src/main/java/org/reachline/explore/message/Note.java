@@ -25,6 +25,6 @@ public sealed interface Note {
     /** A successor of this state does not fit the encoding. */
     record Outgrown(State source) implements Note {}
 
-    /** The states that a worker has found and its busy time under the current layout, with some recent states. */
-    record Load(int worker, long found, long busyNanos, long[] sample) implements Note {}
+    /** The states that a worker has found and expanded under the current layout, its busy time, and a sample. */
+    record Load(int worker, long found, long expanded, long busyNanos, long[] sample) implements Note {}
 }

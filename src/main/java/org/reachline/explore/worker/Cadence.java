@@ -6,7 +6,7 @@ package org.reachline.explore.worker;
  * Used by that worker's thread.
  */
 final class Cadence {
-    private static final long IDLE_NANOS_PER_LINK = 600_000;
+    private static final long IDLE_NANOS_PER_LINK = 800_000;
     private static final long BUSY_NANOS_PER_LINK = 2_000_000;
 
     private final long idleNanos;

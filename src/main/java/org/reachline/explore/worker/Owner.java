@@ -40,6 +40,7 @@ final class Owner implements AutoCloseable {
 
     private boolean restoring;
     private long found;
+    private long expanded;
     private long busyNanos;
 
     Owner(
@@ -84,7 +85,7 @@ final class Owner implements AutoCloseable {
     }
 
     Note.Load load(int sampleStates) {
-        return new Note.Load(self, found, busyNanos, search.log().sample(sampleStates));
+        return new Note.Load(self, found, expanded, busyNanos, search.log().sample(sampleStates));
     }
 
     /** Takes in the waiting batches, works on some logged states, and returns the nanoseconds that it may then rest. */
@@ -172,6 +173,7 @@ final class Owner implements AutoCloseable {
 
     private int expand(long[] states, Slice chunk) {
         int done = search.expand(states, chunk, buffer);
+        expanded += done - chunk.from();
         Slice parents = new Slice(chunk.segment(), chunk.from(), done);
         if (self == 0 && layout.owners() == 1) {
             takeIn(buffer.words(), buffer.length() / words, parents);

@@ -7,13 +7,13 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.Note;
 
 class SpeedsTest {
-    private static Speeds of(long... visitedInOneSecond) {
+    private static Speeds of(long... expandedInOneSecond) {
         return new Speeds(
-                IntStream.range(0, visitedInOneSecond.length)
-                        .mapToObj(
-                                worker -> new Note.Load(worker, visitedInOneSecond[worker], 1_000_000_000, new long[0]))
+                IntStream.range(0, expandedInOneSecond.length)
+                        .mapToObj(worker ->
+                                new Note.Load(worker, 0, expandedInOneSecond[worker], 1_000_000_000, new long[0]))
                         .toList(),
-                visitedInOneSecond.length);
+                expandedInOneSecond.length);
     }
 
     @Test

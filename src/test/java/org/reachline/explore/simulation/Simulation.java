@@ -120,7 +120,7 @@ final class Simulation {
     }
 
     private void boot(Peer peer, SimulatedDisk disk) {
-        lives.add(new SimulatedNode(this, peer, disk, uneven ? 50_000L << 5 * random.nextInt(3) : 0));
+        lives.add(new SimulatedNode(this, peer, disk, uneven ? 50_000L << (5 * random.nextInt(3)) : 0));
         nodes.put(peer, lives.getLast());
     }
 

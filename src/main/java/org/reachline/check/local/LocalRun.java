@@ -19,9 +19,6 @@ final class LocalRun implements TaskRun {
 
     final byte[] task;
     final CheckOptions options;
-    /** A similar task took long to compose. */
-    final boolean lengthy;
-
     boolean confirmed;
 
     /** It was stopped while speculative, and starts again only once it is confirmed. */
@@ -43,11 +40,10 @@ final class LocalRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final Stopwatch sinceNeighbour = Stopwatch.createUnstarted();
 
-    LocalRun(LocalRunner runner, byte[] task, CheckOptions options, boolean lengthy) {
+    LocalRun(LocalRunner runner, byte[] task, CheckOptions options) {
         this.runner = runner;
         this.task = task;
         this.options = options;
-        this.lengthy = lengthy;
     }
 
     int threads() {

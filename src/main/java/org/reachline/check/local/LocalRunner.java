@@ -27,7 +27,6 @@ import org.reachline.task.CheckOptions;
  */
 final class LocalRunner implements TaskRunner, AutoCloseable {
     private static final long TICK_MILLIS = 50;
-    private static final long LENGTHY_MILLIS = 500;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Planner planner;
@@ -61,7 +60,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options) {
-        LocalRun run = new LocalRun(this, task, options, isLengthy(task, options));
+        LocalRun run = new LocalRun(this, task, options);
         decide(() -> waiting.add(run));
         return run;
     }
@@ -98,14 +97,6 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
                 .exceptionally(_ -> null)
                 .join();
         decisions.shutdownNow();
-    }
-
-    /** Explorations are left out: they can use every thread at the end, and a composition cannot. */
-    private boolean isLengthy(byte[] task, CheckOptions options) {
-        return options.reuse()
-                && planner.forecast(task)
-                        .filter(past -> past.composed() && past.millis() >= LENGTHY_MILLIS)
-                        .isPresent();
     }
 
     private void decide(Runnable event) {

@@ -4,7 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 
-/** The runs that wait for a thread. Only the runner's thread uses it. */
+/** The runs that wait for a thread, in order of arrival within each kind. Only the runner's thread uses it. */
 final class WaitingRuns {
     /** A job cannot end without them. */
     final SequencedSet<LocalRun> needed = new LinkedHashSet<>();
@@ -17,16 +17,10 @@ final class WaitingRuns {
 
     private final List<SequencedSet<LocalRun>> all = List.of(needed, speculative, solitary, suspended);
 
-    /** Queues a run by its kind, unless it has ended or is parked. A lengthy one goes first, so as not to end last. */
+    /** Queues a run by its kind, unless it has ended or is parked. */
     void add(LocalRun run) {
-        if (run.answer().isDone() || run.parked) {
-            return;
-        }
-        SequencedSet<LocalRun> queue = run.solitary ? solitary : run.confirmed ? needed : speculative;
-        if (run.lengthy && run.turnsUsed == 0) {
-            queue.addFirst(run);
-        } else {
-            queue.addLast(run);
+        if (!run.answer().isDone() && !run.parked) {
+            (run.solitary ? solitary : run.confirmed ? needed : speculative).add(run);
         }
     }
 

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -120,7 +119,8 @@ public final class Planner implements AutoCloseable {
 
     private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
         Task task = CanonicalTask.decode(bytes);
-        CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(() -> newModules(task), planners);
+        CompletableFuture<Map<String, Long>> lookUp =
+                CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
             case COMPOSE -> compose(task, new TimeLimit(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
@@ -128,17 +128,9 @@ public final class Planner implements AutoCloseable {
         };
         Map<String, Long> newModules = lookUp.join();
         if (answer.outcome().complete()) {
-            Set.copyOf(newModules.values()).forEach(results::putModule);
+            results.putModules(newModules.values());
         }
         return new Answer(answer.outcome(), answer.source(), answer.components(), List.copyOf(newModules.keySet()));
-    }
-
-    private Map<String, Long> newModules(Task task) {
-        Map<String, Long> modules = ModuleHashes.of(task);
-        Set.copyOf(modules.values()).stream()
-                .filter(results::hasSeenModule)
-                .forEach(seen -> modules.values().removeIf(seen::equals));
-        return modules;
     }
 
     private Answer keep(byte[] task, Answer answer) {

@@ -2,10 +2,15 @@ package org.reachline.check.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.reachline.store.Cbor;
 import org.reachline.store.Store;
 import org.reachline.task.Outcome;
@@ -35,12 +40,15 @@ final class StoredResults implements AutoCloseable {
         return store.get(forecastKey(task)).map(bytes -> Cbor.read(bytes, Forecast.class));
     }
 
-    boolean hasSeenModule(long hash) {
-        return store.get(moduleKey(hash)).isPresent();
+    /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */
+    Map<String, Long> unseenModules(Map<String, Long> hashesByPath) {
+        Set<Long> unseen = new HashSet<>(hashesByPath.values());
+        unseen.removeIf(hash -> store.get(moduleKey(hash)).isPresent());
+        return Maps.filterValues(hashesByPath, unseen::contains);
     }
 
-    void putModule(long hash) {
-        store.put(moduleKey(hash), new byte[0]);
+    void putModules(Collection<Long> hashes) {
+        Set.copyOf(hashes).forEach(hash -> store.put(moduleKey(hash), new byte[0]));
     }
 
     void putOutcome(byte[] task, Outcome outcome) {

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.reachline.check.CanonicalTasks;
 import org.reachline.check.Status;
 import org.reachline.check.job.DriverThreads;
@@ -19,6 +18,7 @@ import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Explorer;
 import org.reachline.explore.node.NodeExplorer;
@@ -42,7 +42,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     // The leader limits the jobs of a node, and with them these queues.
     private final DriverThreads drivers;
-    private final ExecutorService lookups = threads("lookup-", LOOKUP_THREADS);
+    private final ExecutorService lookups = ThreadPools.queueing("lookup-", LOOKUP_THREADS);
 
     private volatile List<Peer> storeNodes = List.of();
 
@@ -124,10 +124,5 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         explorer.close();
         planner.close();
         store.close();
-    }
-
-    private static ExecutorService threads(String name, int count) {
-        return Executors.newFixedThreadPool(
-                count, Thread.ofPlatform().daemon().name(name, 0).factory());
     }
 }

@@ -14,8 +14,8 @@ import org.reachline.explore.table.Shape;
  * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
  * state's lowest bits as share it out evenly, and in proportion to the workers' speed. Used by the coordinator's thread.
  *
- * <p>New weights move few states. Any other change sends every state again, so it is not made near the end, and states
- * are gathered only once being spread has wasted as much time.
+ * <p>New weights move few states. Any other change sends every state again, so states are gathered only once being
+ * spread has wasted as much time. Nothing else changes while the frontier is running out.
  */
 final class Balancer {
     private static final int SAMPLE_STATES = 1 << 14;
@@ -25,8 +25,8 @@ final class Balancer {
     private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long EARLY_STATES_PER_OWNER = 1 << 19;
     private static final int WORTHWHILE_BITS = 3;
-    private static final int LEAST_FRONTIER_FRACTION = 50;
-    private static final double MAX_SKEW = 1.2;
+    private static final double LEAST_SHARE_OF_WIDEST = 0.75;
+    private static final double MAX_SKEW = 1.4;
     private static final double MAX_SLOWNESS = 1.2;
 
     private final Group group;
@@ -36,6 +36,7 @@ final class Balancer {
     private Layout layout;
     private int leastOwnerBits = 1;
     private long narrowSinceNanos;
+    private long widestStates;
     private long surveyedStates;
     private long timingNanos;
     private long exploringSinceNanos;
@@ -73,7 +74,8 @@ final class Balancer {
 
     /** Takes note of each poll's counts. */
     void observe(Counts counts, long nowNanos) {
-        if (counts.frontier() + counts.sent() - counts.received() > wideStates / 8) {
+        widestStates = Math.max(widestStates, counts.open());
+        if (counts.open() > wideStates / 8) {
             narrowSinceNanos = nowNanos;
         }
     }
@@ -108,9 +110,11 @@ final class Balancer {
             patienceNanos *= 2;
             return change(shape.stateBits(), equalWeights(1));
         }
-        boolean nearTheEnd = counts.frontier() < counts.visited() / LEAST_FRONTIER_FRACTION;
-        return (!nearTheEnd && (spreadHotStates(counts, loads) || keepMoreAtHome(counts, loads)))
-                || relieveSlowOwners(counts, loads, nowNanos);
+        boolean runningOut = counts.open() < LEAST_SHARE_OF_WIDEST * widestStates;
+        return !runningOut
+                && (spreadHotStates(counts, loads)
+                        || keepMoreAtHome(counts, loads)
+                        || relieveSlowOwners(counts, loads, nowNanos));
     }
 
     /** While all are busy, or early in a layout, skew only shows which workers have run ahead. */

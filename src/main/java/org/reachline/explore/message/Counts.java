@@ -36,6 +36,11 @@ public record Counts(
                 Math.max(fullest, other.fullest));
     }
 
+    /** Returns the states that are queued or in flight. */
+    public long open() {
+        return frontier + sent - received;
+    }
+
     /** Whether no batch is in flight. This is sound only if each worker had stopped sending when it counted. */
     public boolean drained() {
         return sent == received;

@@ -46,3 +46,11 @@ first loser of each shape.
 A composition's witnesses are replayed before its outcome is stored, and a failure hands the task to exploration. An
 early composer gave a wrong path across a switch for about one random model in fifty. The job's own replay caught
 that, but only after the outcome had been stored, where it would have failed every later job too.
+
+At e74f6ba, on an idle machine, a chain of 300,001 states took 2.8 s by default and 2.5 s with `--no-reuse`; with a timer,
+3.0 s and 2.6 s (medians of three). On a machine at a load of 36 the default took twice as long as `--no-reuse`.
+
+## A forced composition
+
+With no exploration to race, `TimeLimit` allows two minutes more than exploring the known states would take. A fixed limit
+would end a composition that is far ahead, and the allowance covers a count that stays low and then jumps.

@@ -98,8 +98,9 @@ final class Dialer {
                     protected void initChannel(Channel channel) {
                         Sockets.configure(channel);
                         encryption.secureOutgoing(channel, address);
-                        if (route.topic() == Topic.CATALOG) {
-                            channel.pipeline().addFirst(LaneSwitch.request());
+                        Byte mark = LaneSwitch.MARKS.get(route.topic());
+                        if (mark != null) {
+                            channel.pipeline().addFirst(LaneSwitch.request(mark));
                         }
                         channel.pipeline()
                                 .addLast(new Handshake(credentials, Handshake.Role.DIALER, route.name()), link);

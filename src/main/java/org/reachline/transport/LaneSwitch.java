@@ -7,27 +7,29 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import java.util.Map;
 
 /**
- * Moves an accepted connection to the catalog's lane if its first byte asks for that, so that not even its handshake
+ * Moves an accepted connection to a topic's own lane if its first byte asks for that, so that not even its handshake
  * waits behind other links. Stands first in the pipeline, and leaves it at that byte.
  */
 final class LaneSwitch extends ChannelInboundHandlerAdapter {
-    /** Starts neither a TLS record nor a greeting. */
-    private static final byte CATALOG_MARK = 'C';
+    /** The topics that have a lane of their own, and their marks, which start neither a TLS record nor a greeting. */
+    static final Map<Topic, Byte> MARKS = Map.of(Topic.CATALOG, (byte) 'C', Topic.SCHEDULE, (byte) 'S');
 
-    private final Lane catalog;
+    private final Map<Byte, Lane> lanes;
 
-    LaneSwitch(Lane catalog) {
-        this.catalog = catalog;
+    /** The lanes are given by their marks. */
+    LaneSwitch(Map<Byte, Lane> lanes) {
+        this.lanes = lanes;
     }
 
-    /** Returns the handler that stands first in a dialer's pipeline, to ask for the catalog's lane. */
-    static ChannelHandler request() {
+    /** Returns the handler that stands first in a dialer's pipeline, to ask for the lane of this mark. */
+    static ChannelHandler request(byte mark) {
         return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelActive(ChannelHandlerContext context) {
-                var _ = context.write(Unpooled.wrappedBuffer(new byte[] {CATALOG_MARK}), context.voidPromise());
+                var _ = context.write(Unpooled.wrappedBuffer(new byte[] {mark}), context.voidPromise());
                 context.fireChannelActive();
             }
         };
@@ -36,24 +38,25 @@ final class LaneSwitch extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        if (input.getByte(input.readerIndex()) == CATALOG_MARK) {
-            move(context.channel(), input.skipBytes(1));
+        Lane lane = lanes.get(input.getByte(input.readerIndex()));
+        if (lane != null) {
+            move(context.channel(), lane, input.skipBytes(1));
         } else {
             context.pipeline().remove(this);
             context.fireChannelRead(input);
         }
     }
 
-    private void move(Channel channel, ByteBuf rest) {
+    private static void move(Channel channel, Lane lane, ByteBuf rest) {
         ChannelPipeline pipeline = channel.pipeline();
         channel.config().setAutoRead(false);
         while (pipeline.first() != null) {
             pipeline.removeFirst();
         }
         var _ = channel.deregister()
-                .addListener(_ -> catalog.thread().register(channel).addListener(registered -> {
+                .addListener(_ -> lane.thread().register(channel).addListener(registered -> {
                     if (registered.isSuccess()) {
-                        catalog.acceptor().accept(channel);
+                        lane.acceptor().accept(channel);
                         pipeline.fireChannelRead(rest).fireChannelReadComplete();
                         channel.config().setAutoRead(true);
                     } else {

@@ -1,5 +1,6 @@
 package org.reachline.transport;
 
+import com.google.common.base.Ascii;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,14 +22,14 @@ import java.util.function.Predicate;
  * A {@link Transport} over TCP. Its I/O threads also complete all futures.
  *
  * <p>Both ends of every link prove the cluster's secret, and links beyond loopback use TLS. Messages of one topic to
- * one peer keep their order for as long as their link lasts. Topics share neither links nor queues, and the catalog has
- * an I/O thread to itself, so that no flood of other traffic can cost it an election.
+ * one peer keep their order for as long as their link lasts. Topics share neither links nor queues, and the catalog and
+ * scheduling each have an I/O thread to themselves, so that no flood of other traffic costs an election or a heartbeat.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
     private final Peer self;
     private final Handlers handlers = new Handlers();
     private final Lane common;
-    private final Lane catalog;
+    private final Map<Byte, Lane> marked = new HashMap<>();
 
     /** Listens on {@code listen}, which differs from the address in {@code self} behind a proxy or for a wildcard. */
     public NettyTransport(Peer self, InetSocketAddress listen, Credentials credentials) throws IOException {
@@ -42,7 +45,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         LinkEncryption encryption = new LinkEncryption(credentials, mayBePlain);
         encryption.prepareFor(listen.getAddress());
         common = new Lane("transport", self, credentials, encryption, handlers);
-        catalog = new Lane("catalog-links", self, credentials, encryption, handlers);
+        LaneSwitch.MARKS.forEach((topic, mark) -> marked.put(
+                mark, new Lane(Ascii.toLowerCase(topic.name()) + "-links", self, credentials, encryption, handlers)));
         bind(listen);
     }
 
@@ -92,11 +96,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public void close() {
         common.close();
-        catalog.close();
+        marked.values().forEach(Lane::close);
     }
 
     private Lane lane(Topic topic) {
-        return topic == Topic.CATALOG ? catalog : common;
+        return marked.getOrDefault(LaneSwitch.MARKS.get(topic), common);
     }
 
     private void bind(InetSocketAddress listen) throws IOException {
@@ -109,7 +113,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         Sockets.configure(channel);
-                        channel.pipeline().addLast(new LaneSwitch(catalog));
+                        channel.pipeline().addLast(new LaneSwitch(marked));
                         common.acceptor().accept(channel);
                     }
                 })

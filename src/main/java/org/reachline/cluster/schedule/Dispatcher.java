@@ -86,7 +86,9 @@ final class Dispatcher {
                 return;
             }
             blockedSinceMillis = OptionalLong.empty();
-            attempts.start(claim, seats, false, usable);
+            // After repeated failures the order is meant to change, and after a lack of memory the largest node leads.
+            boolean carriesOn = run.setbacks.turn() == 0 && run.setbacks.wholeNodes() == 0;
+            attempts.start(claim, carriesOn ? Placement.inFormerPlaces(run, seats) : seats, false, usable);
         }
         blockedSinceMillis = OptionalLong.empty();
         backlogSinceMillis = OptionalLong.empty();

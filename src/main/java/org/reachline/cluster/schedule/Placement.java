@@ -1,12 +1,17 @@
 package org.reachline.cluster.schedule;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of an attempt. An empty list of seats means that there is no room yet. */
 final class Placement {
@@ -66,6 +71,23 @@ final class Placement {
                 .map(host -> new Seat(host, Math.max(1, host.freeCores())))
                 .toList();
         return seats.size() == nodes ? seats : List.of();
+    }
+
+    /**
+     * Gives each former member its former place, and fills the gaps with others. Places decide who talks to whom, so a
+     * group that has lost a node then needs few new links.
+     */
+    static List<Seat> inFormerPlaces(Run run, List<Seat> seats) {
+        Map<Host, Seat> unplaced = new LinkedHashMap<>();
+        seats.forEach(seat -> unplaced.put(seat.host(), seat));
+        @Nullable Seat[] places = new Seat[seats.size()];
+        for (int place = 0; place < Math.min(places.length, run.formerHosts.size()); place++) {
+            places[place] = unplaced.remove(run.formerHosts.get(place));
+        }
+        Iterator<Seat> others = unplaced.values().iterator();
+        return Arrays.stream(places)
+                .map(seat -> seat == null ? others.next() : seat)
+                .toList();
     }
 
     /** Puts a run's former hosts first, or tries another order each time that it fails again. */

@@ -221,7 +221,7 @@ public final class Coordinator extends Actor {
         if (!checkpoints.busy() || now() - checkpointNanos > HANDOVER_NANOS) {
             throw new InterruptedAttemptException("suspended");
         }
-        waves.send(new Order.Poll(Order.Phase.HOLD), _ -> waves.afterPause(this::handOver));
+        waves.poll(Order.Phase.HOLD, _ -> waves.afterPause(this::handOver));
     }
 
     private void trace(boolean complete, List<Note.Found> findings) {
@@ -241,7 +241,7 @@ public final class Coordinator extends Actor {
     }
 
     private void poll(Order.Phase phase, Consumer<Counts> then) {
-        waves.send(new Order.Poll(phase), report -> {
+        waves.poll(phase, report -> {
             Counts counts = report.counts();
             waves.requireProgress(counts.received()
                     + counts.sent()

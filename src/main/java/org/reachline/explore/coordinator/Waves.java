@@ -26,6 +26,7 @@ final class Waves {
     private static final long LINK_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long MAX_LINK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int PAUSES_PER_RUN = 50;
+    private static final double LAG_MEMORY = 0.7;
 
     private final Session session;
     private final Actor coordinator;
@@ -34,6 +35,7 @@ final class Waves {
     private @Nullable Consumer<Message.Report> awaiting;
     private @Nullable Runnable later;
     private long dueNanos;
+    private long lagNanos;
     private long progressMark;
     private long progressNanos;
 
@@ -71,6 +73,14 @@ final class Waves {
             progressNanos = now();
         }
         tell(new Message.Wave(span, order));
+    }
+
+    void poll(Order.Phase phase, Consumer<Message.Report> then) {
+        long sentNanos = now();
+        send(new Order.Poll(phase, lagNanos), report -> {
+            lagNanos = Math.max(now() - sentNanos, (long) (LAG_MEMORY * lagNanos));
+            then.accept(report);
+        });
     }
 
     /** Sends a message to the root of the tree. */

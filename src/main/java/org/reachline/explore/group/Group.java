@@ -67,6 +67,12 @@ public final class Group {
         return workersOfNode.getOrDefault(node, List.of());
     }
 
+    public long nodesOn(String machine) {
+        return plan.members().stream()
+                .filter(member -> member.peer().machine().equals(machine))
+                .count();
+    }
+
     /** Whether a node was up when the attempt began, as far as the plan tells. */
     public boolean wasUp(String node) {
         return workersOfNode.containsKey(node)

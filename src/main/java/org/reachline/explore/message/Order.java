@@ -22,8 +22,8 @@ public sealed interface Order {
     /** Takes on new owners for this many states. Restoring follows. */
     record Arrange(Layout layout, long states) implements Order {}
 
-    /** Enters a phase, or stays in it. */
-    record Poll(Phase phase) implements Order {}
+    /** Enters a phase, or stays in it. The lag is how long recent waves took to come back. */
+    record Poll(Phase phase, long lagNanos) implements Order {}
 
     /** At a consistent cut: seals the logs, notes what is unexpanded, and starts making the segments durable. */
     record Cut() implements Order {}

@@ -54,13 +54,12 @@ final class Exchange implements AutoCloseable {
         Limits limits = session.environment().limits();
         int windowWords = Math.max(MIN_WINDOW_BATCHES * limits.batchWords(), limits.windowWords() / layout.owners());
         windowStates = Math.max(2, windowWords / shape.words());
-        int links = (int) IntStream.range(0, layout.owners())
-                .filter(owner -> owner != self)
-                .map(owner -> session.group().nextHop(self, owner))
-                .distinct()
-                .filter(hop -> !session.isLocal(hop))
-                .count();
-        cadence = new Cadence(links, session.environment().nanoTime());
+        cadence = new Cadence(
+                session,
+                IntStream.range(0, layout.owners())
+                        .filter(owner -> owner != self)
+                        .map(owner -> session.group().nextHop(self, owner))
+                        .distinct());
         int workers = session.group().workers();
         sent = new long[workers];
         credited = new long[workers];
@@ -141,9 +140,8 @@ final class Exchange implements AutoCloseable {
         codec.decode(batch.states(), batch.count(), states);
     }
 
-    /** Returns the nanoseconds until bundles may leave again: 0 if they may now. */
-    long waitNanos(long nowNanos, boolean busy) {
-        return cadence.waitNanos(nowNanos, busy);
+    Cadence cadence() {
+        return cadence;
     }
 
     /** Sends everything queued. */

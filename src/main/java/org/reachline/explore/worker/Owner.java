@@ -70,6 +70,10 @@ final class Owner implements AutoCloseable {
         exchange.accept(bundle);
     }
 
+    void lag(long lagNanos) {
+        exchange.cadence().lag(lagNanos);
+    }
+
     Counts counts(long bytesSent) {
         StateLog log = search.log();
         return new Counts(
@@ -93,7 +97,7 @@ final class Owner implements AutoCloseable {
         long startNanos = session.environment().nanoTime();
         takeInBatches();
         boolean busy = phase != Order.Phase.HOLD && readLog(phase == Order.Phase.RESTORE);
-        long waitNanos = exchange.waitNanos(startNanos, busy);
+        long waitNanos = exchange.cadence().waitNanos(startNanos, busy);
         if (waitNanos == 0) {
             makeBatches();
             exchange.flush(startNanos);

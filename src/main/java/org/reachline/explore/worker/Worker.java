@@ -76,7 +76,7 @@ public final class Worker extends Actor {
             case Order.Join _ -> {}
             case Order.Reset reset -> reset(reset);
             case Order.Arrange order -> arrange(order);
-            case Order.Poll(Order.Phase next) -> phase = next;
+            case Order.Poll poll -> enter(poll);
             case Order.Cut _ -> requireNonNull(search).log().cut();
             case Order.Survey(int sampleStates) ->
                 requireNonNull(search).note(requireNonNull(owner).load(sampleStates));
@@ -86,6 +86,13 @@ public final class Worker extends Actor {
                 owner == null ? Counts.NONE : owner.counts(bytesSent),
                 search == null || outgrown ? List.of() : search.tallies(),
                 search == null ? List.of() : search.takeNotes()));
+    }
+
+    private void enter(Order.Poll poll) {
+        phase = poll.phase();
+        if (owner != null) {
+            owner.lag(poll.lagNanos());
+        }
     }
 
     private static Order.Reset forSubtree(Order.Reset reset, int root) {

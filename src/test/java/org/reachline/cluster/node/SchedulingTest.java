@@ -187,6 +187,19 @@ class SchedulingTest {
     }
 
     @Test
+    void theSurvivorsOfAGroupKeepTheirPlaces() {
+        Simulation cluster = Simulation.settled(30);
+        cluster.submit("ann", spread(20), tasks(0, 1, 1e9));
+        cluster.time.pass(10_000);
+        var before = cluster.attempts.getLast().spec.members();
+        cluster.node(before.get(3).peer()).crash();
+        cluster.time.pass(6_000);
+        var after = cluster.attempts.getLast().spec.members();
+        assertThat(IntStream.range(0, 20).filter(place -> !before.get(place).equals(after.get(place))))
+                .containsExactly(3);
+    }
+
+    @Test
     void aSlowNodeIsNotGivenUpWhileOthersAreLateToo() {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", spread(8), tasks(0, 1, 2e8));

@@ -14,8 +14,7 @@ import org.reachline.testing.RandomModels;
 /** {@code -Dsimulation.first=SEED -Dsimulation.seeds=N} replays a failure, or tries more seeds. */
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
-    private static final int DEFAULT_SEEDS = 300;
-    private static final int SEEDS = Integer.getInteger("simulation.seeds", DEFAULT_SEEDS);
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
     // Few of these small graphs stay wide for long enough to be given other weights.
     private static final int UNEVEN_FACTOR = 3;
     private static final int GRID_NODES = 72;
@@ -51,7 +50,7 @@ class SimulationTest {
 
     @Test
     void someUnevenNodesAreGivenOtherWeights() {
-        assertThat(LongStream.range(0, UNEVEN_FACTOR * DEFAULT_SEEDS)
+        assertThat(LongStream.range(0, 300)
                         .filter(seed -> simulate(seed, true).reweighings > 0)
                         .limit(10))
                 .hasSize(10);

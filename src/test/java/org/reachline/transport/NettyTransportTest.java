@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -99,26 +101,26 @@ class NettyTransportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theCatalogTalksWhileAllOtherTrafficStandsStill(boolean tls) throws Exception {
+    @CsvSource({"CATALOG, SCHEDULE, false", "CATALOG, SCHEDULE, true", "SCHEDULE, CATALOG, false", "SCHEDULE, CATALOG, true"})
+    void aTopicWithALaneTalksWhileAllOtherTrafficStandsStill(Topic topic, Topic otherLane, boolean tls) throws Exception {
         Transport caller = start(peer("a"), CREDENTIALS, tls);
         Transport server = start(peer("b"), CREDENTIALS, tls);
-        server.serve(Topic.CATALOG, CompletableFuture::completedFuture);
-        caller.call(server.self(), Topic.CATALOG, HELLO, PATIENCE).join();
-        CountDownLatch stuck = new CountDownLatch(2);
+        server.serve(topic, CompletableFuture::completedFuture);
+        caller.call(server.self(), topic, HELLO, PATIENCE).join();
+        CountDownLatch stuck = new CountDownLatch(4);
         CountDownLatch release = new CountDownLatch(1);
         try {
             for (Transport end : List.of(caller, server)) {
-                end.listen(Topic.SCHEDULE, _ -> {
-                    stuck.countDown();
-                    Uninterruptibles.awaitUninterruptibly(release);
-                });
-                end.send(end.self(), Topic.SCHEDULE, HELLO).join();
+                for (Topic other : List.of(otherLane, Topic.EXPLORE)) {
+                    end.listen(other, _ -> {
+                        stuck.countDown();
+                        Uninterruptibles.awaitUninterruptibly(release);
+                    });
+                    var _ = end.send(end.self(), other, HELLO);
+                }
             }
-            stuck.await();
-            assertThat(caller.call(server.self(), Topic.CATALOG, HELLO, PATIENCE)
-                            .join())
-                    .isEqualTo(HELLO);
+            assertThat(stuck.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)).isTrue();
+            assertThat(caller.call(server.self(), topic, HELLO, PATIENCE)).succeedsWithin(PATIENCE).isEqualTo(HELLO);
         } finally {
             release.countDown();
         }

@@ -13,6 +13,10 @@ import org.reachline.transport.Peer;
 final class Cadence {
     private static final long IDLE_NANOS_PER_LINK = 800_000;
     private static final long BUSY_NANOS_PER_LINK = 2_000_000;
+
+    /** A state may wait at two hops, and the coordinator ends an attempt that stands still for some seconds. */
+    private static final long MOST_LINKS = 750;
+
     private static final int ROUNDS_PER_LAG = 4;
     private static final long LONGEST_LAGGING_NANOS = 600_000_000;
 
@@ -32,7 +36,7 @@ final class Cadence {
                 .filter(peer -> !peer.machine().equals(self.machine()))
                 .count();
         // The nodes of one machine share its way out.
-        long load = links.size() - outward + outward * session.group().nodesOn(self.machine());
+        long load = Math.min(MOST_LINKS, links.size() - outward + outward * session.group().nodesOn(self.machine()));
         idleNanos = load * IDLE_NANOS_PER_LINK;
         busyNanos = load * BUSY_NANOS_PER_LINK;
         crossesMachines = outward > 0;

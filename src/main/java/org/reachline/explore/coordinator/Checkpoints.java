@@ -43,6 +43,7 @@ final class Checkpoints {
     private @Nullable Manifest waiting;
     private boolean writing;
     private int written;
+    private long cutNanos;
 
     Checkpoints(Session session, Actor coordinator, CheckpointLog log, List<Pointer> pointers) {
         this.session = session;
@@ -55,6 +56,16 @@ final class Checkpoints {
     /** Whether a checkpoint is cut, and neither committed nor given up. */
     boolean busy() {
         return waiting != null || writing;
+    }
+
+    /** Returns the time since the latest checkpoint was cut, or continued from. */
+    long sinceCutNanos() {
+        return session.environment().nanoTime() - cutNanos;
+    }
+
+    /** Notes that the workers are about to be told to cut a checkpoint. */
+    void cutting() {
+        cutNanos = session.environment().nanoTime();
     }
 
     /** Gives the newest checkpoint that is not known to be damaged, or nothing. */
@@ -98,6 +109,7 @@ final class Checkpoints {
 
     /** Makes later checkpoints continue this one. */
     void continueFrom(Manifest manifest) {
+        cutNanos = session.environment().nanoTime();
         waiting = null;
         unsecured.clear();
         secured.clear();

@@ -11,7 +11,6 @@ import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Plan;
 
 /**
  * Sends one wave at a time, and notices when a group of several nodes stops answering or stops making progress. A
@@ -55,14 +54,14 @@ final class Waves {
      * Makes at least this many workers join. None is asked twice: on a node that has restarted meanwhile, that would make
      * a second worker of the same number, whose segments would take the names of the first one's.
      */
-    void enlist(int workers, Plan plan, Runnable then) {
+    void enlist(int workers, Runnable then) {
         if (workers <= span) {
             then.run();
             return;
         }
         checkState(span <= 1, "the wave would reach workers of other nodes again");
         span = workers;
-        send(new Order.Join(plan), _ -> then.run());
+        send(new Order.Join(session.group().plan()), _ -> then.run());
     }
 
     void send(Order order, Consumer<Message.Report> then) {

@@ -73,7 +73,9 @@ final class Keeper implements AutoCloseable {
         return Optional.ofNullable(run).map(Run::replica);
     }
 
-    /** Takes note of a caller's group. A later generation than this node's copy supersedes that, and may name the node. */
+    /**
+     * Takes note of a caller's group. A later generation than this node's copy supersedes that, and may name the node.
+     */
     void hearOf(Group group) {
         boolean matters = replica()
                 .map(replica -> replica.group().generation() < group.generation())

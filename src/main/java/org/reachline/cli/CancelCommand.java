@@ -24,7 +24,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "cancel", description = "End jobs. A job that has already ended keeps its result.")
 final class CancelCommand implements Callable<Integer> {
-
     @Spec
     private CommandSpec spec;
 

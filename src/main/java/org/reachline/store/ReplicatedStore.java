@@ -22,8 +22,8 @@ import org.reachline.transport.Transport;
 /**
  * One node's view of the cluster's store, and its share in holding it.
  *
- * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown.
- * A node remembers what it has lately read or written. A slow or dead holder costs a short wait, and is then passed over
+ * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown. A
+ * node remembers what it has lately read or written. A slow or dead holder costs a short wait, and is then passed over
  * for a while.
  */
 public final class ReplicatedStore implements Store, AutoCloseable {

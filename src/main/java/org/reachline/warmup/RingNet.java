@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 
 /** A place/transition net of separate rings of places, around each of which some tokens travel. */
 record RingNet(int rings, int placesPerRing, int tokensPerRing) implements Exercise.Models {
-
     @Override
     public List<Path> writeTo(Path folder) throws IOException {
         String steps =

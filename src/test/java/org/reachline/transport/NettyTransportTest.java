@@ -22,8 +22,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,8 +101,14 @@ class NettyTransportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"CATALOG, SCHEDULE, false", "CATALOG, SCHEDULE, true", "SCHEDULE, CATALOG, false", "SCHEDULE, CATALOG, true"})
-    void aTopicWithALaneTalksWhileAllOtherTrafficStandsStill(Topic topic, Topic otherLane, boolean tls) throws Exception {
+    @CsvSource({
+        "CATALOG, SCHEDULE, false",
+        "CATALOG, SCHEDULE, true",
+        "SCHEDULE, CATALOG, false",
+        "SCHEDULE, CATALOG, true"
+    })
+    void aTopicWithALaneTalksWhileAllOtherTrafficStandsStill(Topic topic, Topic otherLane, boolean tls)
+            throws Exception {
         Transport caller = start(peer("a"), CREDENTIALS, tls);
         Transport server = start(peer("b"), CREDENTIALS, tls);
         server.serve(topic, CompletableFuture::completedFuture);
@@ -120,7 +126,9 @@ class NettyTransportTest {
                 }
             }
             assertThat(stuck.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)).isTrue();
-            assertThat(caller.call(server.self(), topic, HELLO, PATIENCE)).succeedsWithin(PATIENCE).isEqualTo(HELLO);
+            assertThat(caller.call(server.self(), topic, HELLO, PATIENCE))
+                    .succeedsWithin(PATIENCE)
+                    .isEqualTo(HELLO);
         } finally {
             release.countDown();
         }

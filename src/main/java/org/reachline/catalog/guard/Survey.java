@@ -23,7 +23,9 @@ public record Survey(Standing own, List<Standing> others) {
                 .toList();
     }
 
-    /** Returns why this copy must be given up: there is a later generation, or a confirmed leader has no place for it. */
+    /**
+     * Returns why this copy must be given up: there is a later generation, or a confirmed leader has no place for it.
+     */
     public Optional<Departure> departure() {
         if (group().generation() > own.group().generation()) {
             return Optional.of(Departure.supersededBy(group()));

@@ -1,8 +1,8 @@
 package org.reachline.catalog.protocol;
 
 /**
- * How far the catalog had come when a node learnt that it is no longer a member. Whoever has not come as far still takes
- * the node for a member, and must not get its vote.
+ * How far the catalog had come when a node learnt that it is no longer a member. Whoever has not come as far still
+ * takes the node for a member, and must not get its vote.
  */
 public record Departure(long generation, Position log) {
     /** Returns the departure of a node whose copy a recovery has superseded. */

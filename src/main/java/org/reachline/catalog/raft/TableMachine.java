@@ -110,7 +110,8 @@ final class TableMachine extends BaseStateMachine {
     }
 
     /**
-     * Is called by the log's one thread before each sync. Ratis syncs what it appends, but neither the names of its files nor one that it truncates, which it also renames.
+     * Is called by the log's one thread before each sync. Ratis syncs what it appends, but neither the names of its
+     * files nor one that it truncates, which it also renames.
      */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {

@@ -72,8 +72,8 @@ public final class Planner implements AutoCloseable {
     }
 
     /**
-     * Starts on a task that was not {@link #stored}. The run fails with whatever its exploration fails with, unless composition answers. Its answer
-     * completes only once its composition has ended, also when it is cancelled.
+     * Starts on a task that was not {@link #stored}. The run fails with whatever its exploration fails with, unless
+     * composition answers. Its answer completes only once its composition has ended, also when it is cancelled.
      *
      * @param threads how many threads of this process the exploration has, or would get if it started now
      * @param explorer starts the exploration; it is called at most once

@@ -13,7 +13,6 @@ import org.reachline.web.ClusterClient;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
 public final class Submitter implements AutoCloseable {
-
     private final ClusterClient client;
     private final CheckOptions options;
     private final ExecutorService threads = RequestThreads.create();

@@ -47,7 +47,6 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private volatile List<Peer> storeNodes = List.of();
 
     public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
-
         memory = new MemoryPool(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
@@ -59,7 +58,6 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, TaskRequests requests) {
-
         LocalJob job = new LocalJob(
                 spec.model(),
                 spec.id(),

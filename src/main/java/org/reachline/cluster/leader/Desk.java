@@ -40,7 +40,6 @@ public final class Desk {
     private final Runnable onAdmission;
 
     Desk(Lead lead, Catalog.Lead catalog, Scheduler scheduler, Runnable onAdmission) {
-
         this.lead = lead;
         this.ledger = lead.jobs();
         this.catalog = catalog;

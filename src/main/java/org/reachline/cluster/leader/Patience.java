@@ -1,8 +1,9 @@
 package org.reachline.cluster.leader;
 
 /**
- * How long a worker may be silent before it is given up, beyond the slack of the heartbeats. It is longer while there are signs of overload, when silence
- * is more likely a delay than a death, and giving nodes up would only add to the load.
+ * How long a worker may be silent before it is given up, beyond the slack of the heartbeats. It is longer while there
+ * are signs of overload, when silence is more likely a delay than a death, and giving nodes up would only add to the
+ * load.
  */
 final class Patience {
     private static final long SHORTEST_MILLIS = 3_000;

@@ -20,7 +20,6 @@ public final class Channel<M extends Message> {
     private static final int FRAME_CARGO_BYTES = 1 << 20;
 
     private final long session;
-
     private final List<M> unacknowledged = new ArrayList<>();
     private long acknowledged;
     private int inFlight;

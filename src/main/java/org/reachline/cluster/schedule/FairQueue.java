@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * Runs that wait for nodes, each under every job that waits for it.
  *
  * <p>The owner who holds the fewest cores goes first. Then confirmed runs go before speculative ones, the job that
- * holds the fewest cores before others, runs of unknown size before large ones and those before small ones, and old jobs before new ones. A run must leave
- * the queue before its size or confirmation changes.
+ * holds the fewest cores before others, runs of unknown size before large ones and those before small ones, and old
+ * jobs before new ones. A run must leave the queue before its size or confirmation changes.
  */
 final class FairQueue {
     private static final Comparator<Run> WITHIN_JOB = Comparator.<Run, Boolean>comparing(run -> !run.confirmed)

@@ -35,8 +35,8 @@ final class Outlook {
     }
 
     /**
-     * Goes by a similar task until that is clearly passed, unless the frontier runs out sooner. Returns 0 while it cannot
-     * tell.
+     * Goes by a similar task until that is clearly passed, unless the frontier runs out sooner. Returns 0 while it
+     * cannot tell.
      */
     long remainingStates(Progress now, long expectedStates) {
         long guess;

@@ -105,7 +105,6 @@ public final class Stepper {
 
     /** Adds each open starter from an index on to the set. None has closed, as the wait is within the horizon. */
     private boolean start(int from, long wait, StepVisitor visitor) {
-
         boolean more = true;
         for (int index = from; more && index < starterCount; index++) {
             if (openings[index] <= wait && builder.hasTokensFor(starters[index])) {

@@ -12,7 +12,8 @@ import org.reachline.explore.table.Shape;
 
 /**
  * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
- * state's lowest bits as share it out evenly, and in proportion to the workers' speed. Used by the coordinator's thread.
+ * state's lowest bits as share it out evenly, and in proportion to the workers' speed. Used by the coordinator's
+ * thread.
  *
  * <p>New weights move few states. Any other change sends every state again, so states are gathered only once being
  * spread has wasted as much time. Nothing else changes while the frontier is running out.
@@ -93,7 +94,6 @@ final class Balancer {
     }
 
     private boolean staysNarrow(Counts counts, long nowNanos) {
-
         return counts.visited() < soloStates / 2
                 && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
     }

@@ -7,7 +7,9 @@ import org.reachline.explore.group.Ownership;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.table.Shape;
 
-/** Finds, from a sample of states, how few of their lowest bits share them out evenly. The fewer, the more stay home. */
+/**
+ * Finds, from a sample of states, how few of their lowest bits share them out evenly. The fewer, the more stay home.
+ */
 final class OwnerBits {
     // Equally likely values of the bits. The sample is of a young graph, so the whole has more.
     private static final int CLASSES_PER_OWNER = 400;

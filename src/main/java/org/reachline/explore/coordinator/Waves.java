@@ -51,8 +51,8 @@ final class Waves {
     }
 
     /**
-     * Makes at least this many workers join. None is asked twice: on a node that has restarted meanwhile, that would make
-     * a second worker of the same number, whose segments would take the names of the first one's.
+     * Makes at least this many workers join. None is asked twice: on a node that has restarted meanwhile, that would
+     * make a second worker of the same number, whose segments would take the names of the first one's.
      */
     void enlist(int workers, Runnable then) {
         if (workers <= span) {

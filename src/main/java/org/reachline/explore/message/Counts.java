@@ -1,7 +1,8 @@
 package org.reachline.explore.message;
 
 /**
- * The counters of a subtree. All but {@code visited}, {@code frontier} and {@code bytesSent} start at 0 with each layout.
+ * The counters of a subtree. All but {@code visited}, {@code frontier} and {@code bytesSent} start at 0 with each
+ * layout.
  *
  * @param sent states sent to other workers, or waiting to leave
  * @param received states from other workers that have been through the visited set
@@ -9,7 +10,6 @@ package org.reachline.explore.message;
  * @param frontier logged states that are not expanded
  * @param unrestored logged states not yet sent to their owners under this layout
  * @param busiestNanos the longest time that one worker was busy
- * @param fullest the most states in one visited set
  */
 public record Counts(
         long sent,
@@ -19,9 +19,8 @@ public record Counts(
         long unrestored,
         long bytesSent,
         long busyNanos,
-        long busiestNanos,
-        long fullest) {
-    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0);
+        long busiestNanos) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0);
 
     public Counts plus(Counts other) {
         return new Counts(
@@ -32,8 +31,7 @@ public record Counts(
                 unrestored + other.unrestored,
                 bytesSent + other.bytesSent,
                 busyNanos + other.busyNanos,
-                Math.max(busiestNanos, other.busiestNanos),
-                Math.max(fullest, other.fullest));
+                Math.max(busiestNanos, other.busiestNanos));
     }
 
     /** Returns the states that are queued or in flight. */

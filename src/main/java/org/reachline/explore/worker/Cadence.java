@@ -36,7 +36,8 @@ final class Cadence {
                 .filter(peer -> !peer.machine().equals(self.machine()))
                 .count();
         // The nodes of one machine share its way out.
-        long load = Math.min(MOST_LINKS, links.size() - outward + outward * session.group().nodesOn(self.machine()));
+        long load = Math.min(
+                MOST_LINKS, links.size() - outward + outward * session.group().nodesOn(self.machine()));
         idleNanos = load * IDLE_NANOS_PER_LINK;
         busyNanos = load * BUSY_NANOS_PER_LINK;
         crossesMachines = outward > 0;

@@ -26,7 +26,6 @@ import org.reachline.explore.table.Shape;
  * an empty one once half a window is owed.
  */
 final class Exchange implements AutoCloseable {
-
     private static final int MIN_WINDOW_BATCHES = 8;
 
     private final Session session;

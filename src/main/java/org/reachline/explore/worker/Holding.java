@@ -29,7 +29,9 @@ final class Holding implements AutoCloseable {
         return ownership;
     }
 
-    /** Returns this worker's term in the sum of all visited states. A state that moves is taken off by its log's keeper. */
+    /**
+     * Returns this worker's term in the sum of all visited states. A state that moves is taken off by its log's keeper.
+     */
     long states() {
         return owned;
     }

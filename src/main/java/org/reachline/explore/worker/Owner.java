@@ -84,8 +84,7 @@ final class Owner implements AutoCloseable {
                 log.unrestored().remaining(),
                 bytesSent,
                 busyNanos,
-                busyNanos,
-                holding.states());
+                busyNanos);
     }
 
     Note.Load load(int sampleStates) {
@@ -197,7 +196,6 @@ final class Owner implements AutoCloseable {
 
     @Override
     public void close() {
-
         exchange.close();
     }
 }

@@ -11,7 +11,6 @@ import org.reachline.language.syntax.Reference;
 
 /** One instance in a configuration's tree, or the configuration itself at the root, with its range of flat indexes. */
 final class Scope {
-
     final Block block;
     final Name name;
     /** What goes before a member's name to make its full path. */

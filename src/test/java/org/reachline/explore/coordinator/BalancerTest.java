@@ -23,7 +23,8 @@ class BalancerTest {
     void aSlowOwnerIsRelievedWhileTheGraphIsWide() {
         assertThat(reconsider(WIDEST * 9 / 10, 2)).isTrue();
         assertThat(balancer.layout().reweighed()).isTrue();
-        assertThat(balancer.layout().shareOf(0)).isLessThan(0.6 * balancer.layout().shareOf(1));
+        assertThat(balancer.layout().shareOf(0))
+                .isLessThan(0.6 * balancer.layout().shareOf(1));
     }
 
     @Test
@@ -48,6 +49,6 @@ class BalancerTest {
     }
 
     private static Counts counts(long frontier) {
-        return new Counts(0, 0, VISITED, frontier, 0, 0, OWNERS * NOW_NANOS, NOW_NANOS, VISITED / OWNERS);
+        return new Counts(0, 0, VISITED, frontier, 0, 0, OWNERS * NOW_NANOS, NOW_NANOS);
     }
 }

@@ -31,7 +31,10 @@ class CadenceTest {
     private static Duration busyWait(int nodes, int machines, Duration lag) {
         Session session = StillNode.firstOf(nodes, machines);
         Cadence cadence = new Cadence(
-                session, IntStream.range(1, nodes).map(owner -> session.group().nextHop(0, owner)).distinct());
+                session,
+                IntStream.range(1, nodes)
+                        .map(owner -> session.group().nextHop(0, owner))
+                        .distinct());
         cadence.lag(lag.toNanos());
         cadence.sent(0);
         return Duration.ofNanos(cadence.waitNanos(0, true));

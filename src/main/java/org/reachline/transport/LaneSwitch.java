@@ -1,5 +1,8 @@
 package org.reachline.transport;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableBiMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -15,12 +18,12 @@ import java.util.Map;
  */
 final class LaneSwitch extends ChannelInboundHandlerAdapter {
     /** The topics that have a lane of their own, and their marks, which start neither a TLS record nor a greeting. */
-    static final Map<Topic, Byte> MARKS = Map.of(Topic.CATALOG, (byte) 'C', Topic.SCHEDULE, (byte) 'S');
+    static final ImmutableBiMap<Topic, Byte> MARKS =
+            ImmutableBiMap.of(Topic.CATALOG, (byte) 'C', Topic.SCHEDULE, (byte) 'S');
 
-    private final Map<Byte, Lane> lanes;
+    private final Map<Topic, Lane> lanes;
 
-    /** The lanes are given by their marks. */
-    LaneSwitch(Map<Byte, Lane> lanes) {
+    LaneSwitch(Map<Topic, Lane> lanes) {
         this.lanes = lanes;
     }
 
@@ -38,9 +41,9 @@ final class LaneSwitch extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        Lane lane = lanes.get(input.getByte(input.readerIndex()));
-        if (lane != null) {
-            move(context.channel(), lane, input.skipBytes(1));
+        Topic topic = MARKS.inverse().get(input.getByte(input.readerIndex()));
+        if (topic != null) {
+            move(context.channel(), requireNonNull(lanes.get(topic)), input.skipBytes(1));
         } else {
             context.pipeline().remove(this);
             context.fireChannelRead(input);

@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,7 +29,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Peer self;
     private final Handlers handlers = new Handlers();
     private final Lane common;
-    private final Map<Byte, Lane> marked = new HashMap<>();
+    private final Map<Topic, Lane> ownLanes = new EnumMap<>(Topic.class);
 
     /** Listens on {@code listen}, which differs from the address in {@code self} behind a proxy or for a wildcard. */
     public NettyTransport(Peer self, InetSocketAddress listen, Credentials credentials) throws IOException {
@@ -45,8 +45,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
         LinkEncryption encryption = new LinkEncryption(credentials, mayBePlain);
         encryption.prepareFor(listen.getAddress());
         common = new Lane("transport", self, credentials, encryption, handlers);
-        LaneSwitch.MARKS.forEach((topic, mark) -> marked.put(
-                mark, new Lane(Ascii.toLowerCase(topic.name()) + "-links", self, credentials, encryption, handlers)));
+        for (Topic topic : LaneSwitch.MARKS.keySet()) {
+            String thread = Ascii.toLowerCase(topic.name()) + "-links";
+            ownLanes.put(topic, new Lane(thread, self, credentials, encryption, handlers));
+        }
         bind(listen);
     }
 
@@ -96,11 +98,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public void close() {
         common.close();
-        marked.values().forEach(Lane::close);
+        ownLanes.values().forEach(Lane::close);
     }
 
     private Lane lane(Topic topic) {
-        return marked.getOrDefault(LaneSwitch.MARKS.get(topic), common);
+        return ownLanes.getOrDefault(topic, common);
     }
 
     private void bind(InetSocketAddress listen) throws IOException {
@@ -113,7 +115,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         Sockets.configure(channel);
-                        channel.pipeline().addLast(new LaneSwitch(marked));
+                        channel.pipeline().addLast(new LaneSwitch(ownLanes));
                         common.acceptor().accept(channel);
                     }
                 })

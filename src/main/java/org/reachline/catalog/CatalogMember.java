@@ -19,12 +19,15 @@ import org.reachline.catalog.raft.Tuning;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in the catalog. Every node runs one. It lies dormant, without Ratis, unless its folder holds a copy or
  * a member calls on it. That is also how a wiped member and a newly appointed one get their copy.
  */
 public final class CatalogMember implements Catalog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
     private static final long FIRST_GENERATION = 1;
 
     private final Keeper keeper;
@@ -64,6 +67,13 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             throws IOException {
         Custody custody =
                 new Custody(transport, new CatalogFolder(folder.toAbsolutePath().normalize()));
+        if (!custody.hasCopy()
+                && listed.stream()
+                        .anyMatch(peer -> peer.name().equals(transport.self().name()))) {
+            LOG.warn("This node is listed as a catalog member but has no copy, and waits for one from a leader. "
+                    + "A new cluster needs 'reachline cluster form' first; one that has lost every copy, "
+                    + "'reachline catalog recover'");
+        }
         Keeper keeper =
                 new Keeper(transport, custody, tuning, replica -> new Surveyor(transport, replica, listed, admission));
         CatalogMember member = new CatalogMember(keeper);

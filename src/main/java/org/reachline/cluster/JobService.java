@@ -12,7 +12,10 @@ import org.reachline.check.Result;
  * job may fail with {@link UnknownJobException}.
  */
 public interface JobService {
-    /** Completes with the job's id once the job is durable, or fails with {@link RefusedException}. */
+    /**
+     * Completes with the job's id once the job is durable. Fails with {@link RefusedException}, or if the submission is
+     * malformed with {@link IllegalArgumentException}.
+     */
     CompletableFuture<String> submit(Submission submission);
 
     /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. */

@@ -18,6 +18,7 @@ import org.reachline.check.Counterexample;
 import org.reachline.cluster.JobService;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.concurrent.Completions;
@@ -139,6 +140,7 @@ final class ApiRoutes {
             case HttpResponseException response -> response.getStatus();
             case IllegalArgumentException _ -> HttpStatus.BAD_REQUEST.getCode();
             case UnknownJobException _ -> HttpStatus.NOT_FOUND.getCode();
+            case TooLargeException _ -> HttpStatus.CONTENT_TOO_LARGE.getCode();
             case RefusedException _ -> HttpStatus.TOO_MANY_REQUESTS.getCode();
             case UnavailableException _, IOException _ -> HttpStatus.SERVICE_UNAVAILABLE.getCode();
             default -> {

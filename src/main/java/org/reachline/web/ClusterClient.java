@@ -15,6 +15,7 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.language.Sources;
@@ -54,7 +55,7 @@ public final class ClusterClient implements AutoCloseable {
     public String submit(Submission submission) {
         byte[] body = Json.write(JobRequest.of(submission)).getBytes(UTF_8);
         if (body.length > JobRequest.LIMIT_BYTES) {
-            throw new RefusedException(JobRequest.TOO_LARGE);
+            throw new TooLargeException(JobRequest.TOO_LARGE);
         }
         return read(members.send(ApiRoutes.ROOT + "/jobs", body, Duration.ZERO), Replies.Accepted.class)
                 .job();

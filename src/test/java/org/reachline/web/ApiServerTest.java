@@ -15,11 +15,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.task.CheckOptions;
 import org.reachline.transport.Credentials;
 
@@ -103,6 +105,14 @@ class ApiServerTest {
 
         assertThat(submit(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
                         .statusCode())
+                .isEqualTo(413);
+    }
+
+    @Test
+    void filesThatAreTooLargeAreNotTakenForOverload() throws Exception {
+        jobs.acknowledge = _ -> CompletableFuture.failedFuture(new TooLargeException("too large"));
+
+        assertThat(submit(BodyPublishers.ofString("{" + SOURCES + "}")).statusCode())
                 .isEqualTo(413);
     }
 

@@ -12,8 +12,8 @@ import org.reachline.check.Result;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
-import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.JobView;
 import org.reachline.cluster.protocol.JobSpec;
@@ -47,7 +47,7 @@ final class RemoteJobService implements JobService {
     public CompletableFuture<String> submit(Submission submission) {
         JobSpec job = JobSpec.of(submission);
         return objection(job)
-                .<CompletableFuture<String>>map(cause -> CompletableFuture.failedFuture(new RefusedException(cause)))
+                .<CompletableFuture<String>>map(CompletableFuture::failedFuture)
                 .orElseGet(() -> call(new Request.Submit(job), String.class));
     }
 
@@ -91,20 +91,20 @@ final class RemoteJobService implements JobService {
         return call(new Request.IsReady(asMember), Boolean.class);
     }
 
-    private static Optional<String> objection(JobSpec job) {
+    private static Optional<RuntimeException> objection(JobSpec job) {
         CheckOptions options = job.options();
         if (job.size() > Message.MAX_CARGO_BYTES) {
-            return Optional.of(
-                    "the model's files take more than " + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed");
+            return Optional.of(new TooLargeException(
+                    "the model's files take more than " + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed"));
         }
         if (Stream.of(job.key(), job.owner(), job.model())
                 .anyMatch(label -> label.isEmpty() || label.length() > LONGEST_LABEL)) {
-            return Optional.of(
-                    "a job's key, owner and model name must each have 1 to " + LONGEST_LABEL + " characters");
+            return Optional.of(new IllegalArgumentException(
+                    "a job's key, owner and model name must each have 1 to " + LONGEST_LABEL + " characters"));
         }
         if (options.spread() < 0 || options.maxStates() <= 0 || options.checkpointMillis() <= 0) {
-            return Optional.of(
-                    "the state limit and the checkpoint interval must be positive, and the spread not negative");
+            return Optional.of(new IllegalArgumentException(
+                    "the state limit and the checkpoint interval must be positive, and the spread not negative"));
         }
         return Optional.empty();
     }

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,8 +33,10 @@ import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.Message;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Share;
@@ -119,6 +123,17 @@ class NodeTest {
                         .status())
                 .isEqualTo(Status.INVALID);
         assertThatThrownBy(() -> result("nothing")).hasCauseInstanceOf(UnknownJobException.class);
+    }
+
+    @Test
+    void aSubmissionThatCanNeverBeTakenIsToldApartFromOverload() {
+        byte[] noise = new byte[Message.MAX_CARGO_BYTES + 1];
+        new SplittableRandom(1).nextBytes(noise);
+        assertThatThrownBy(() -> submit(new Sources("m", Map.of("m", noise)), CheckOptions.DEFAULT))
+                .hasCauseInstanceOf(TooLargeException.class);
+        Submission keyless = new Submission("", "bob", "pusher", Models.sources(Models.PUSHER), CheckOptions.DEFAULT);
+        assertThatThrownBy(() -> call(0, jobs -> jobs.submit(keyless)))
+                .hasCauseInstanceOf(IllegalArgumentException.class);
     }
 
     @Test

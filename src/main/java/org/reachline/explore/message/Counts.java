@@ -10,6 +10,7 @@ package org.reachline.explore.message;
  * @param frontier logged states that are not expanded
  * @param unrestored logged states not yet sent to their owners under this layout
  * @param busiestNanos the longest time that one worker was busy
+ * @param fullest the most states that one worker owns; only the debug log shows it, for measuring the balance
  */
 public record Counts(
         long sent,
@@ -19,8 +20,9 @@ public record Counts(
         long unrestored,
         long bytesSent,
         long busyNanos,
-        long busiestNanos) {
-    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0);
+        long busiestNanos,
+        long fullest) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     public Counts plus(Counts other) {
         return new Counts(
@@ -31,7 +33,8 @@ public record Counts(
                 unrestored + other.unrestored,
                 bytesSent + other.bytesSent,
                 busyNanos + other.busyNanos,
-                Math.max(busiestNanos, other.busiestNanos));
+                Math.max(busiestNanos, other.busiestNanos),
+                Math.max(fullest, other.fullest));
     }
 
     /** Returns the states that are queued or in flight. */

@@ -84,7 +84,8 @@ final class Owner implements AutoCloseable {
                 log.unrestored().remaining(),
                 bytesSent,
                 busyNanos,
-                busyNanos);
+                busyNanos,
+                holding.states());
     }
 
     Note.Load load(int sampleStates) {

@@ -49,6 +49,6 @@ class BalancerTest {
     }
 
     private static Counts counts(long frontier) {
-        return new Counts(0, 0, VISITED, frontier, 0, 0, OWNERS * NOW_NANOS, NOW_NANOS);
+        return new Counts(0, 0, VISITED, frontier, 0, 0, OWNERS * NOW_NANOS, NOW_NANOS, VISITED / OWNERS);
     }
 }

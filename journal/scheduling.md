@@ -30,6 +30,18 @@ machine of 32 virtual cores, each run on a new cluster, the two commits in turn:
 | Move whenever the group doubles | ac114d2 | 87.1 (the host was contended), 74.9, 64.4 | 12 and 10 in the last two |
 | Move when it pays | 1ecb81a | 60.5, 54.7, 58.9 | 7 and 6 in the last two |
 
+## Largest first
+
+Without reuse the store gives no sizes, so a night's largest tasks started whenever they arrived, and its end was spent moving them.
+But revisions are alike. The leader now remembers how large the tasks of each shape have been during its lead, running ones included,
+and queues by that (`dd48fed`). A task that resembles none goes first, so the first revisions scout for the rest.
+
+A move now also pays for its handover, and a group of n cores counts as n^0.75. No task moves while a similar one shows it to be nearly
+done (`dd521ff`). [Separate machines](separate-machines.md#7-large-tasks-that-started-late) has the figures.
+
+Expecting twice its states of every task whose frontier has not begun to fall was tried and left out. In 16 simulated nights it used
+91.1% of the cores against 90.9%.
+
 ## When to give a node up
 
 With a fixed 3 s, 100 processes on a machine with a load of 100 lost two live nodes in one night. The limit is now three

@@ -1,7 +1,7 @@
 # Separate machines
 
-The bottlenecks on 368 to 375 one-core machines, in the order they were met. Current figures are in
-[Performance](../docs/performance.md#on-separate-machines). Each figure is one run.
+The bottlenecks on up to 400 one-core machines, in the order they were met. Current figures are in
+[Scaling](../docs/scaling.md). Each figure is one run.
 
 ## 1. Batches of five states
 
@@ -27,14 +27,49 @@ Without members it takes 13.7 s.
 64 nodes that all talked to each other took 39.2 s for 1e9 states. Over the grid, which now starts above 40 machines, and without members,
 they take 21.8 s. The two changes were not measured apart.
 
-## Not solved
+## 5. Messages, not bytes
 
-- **The compiler.** Fresh nodes take twice as long as warm ones for their first large run.
-- **Regrowing.** In a night without reuse, tasks of 2e8 states were moved to larger groups when they were nearly done. Growing in place,
-  so that only the partitions that move are sent again, would remove the cost.
-- **1,000 nodes.** A group of 990 came through a partition and a lost machine as far as restarting. Half a minute later the leader lost its lead,
-  for a cause not found. From then on each new leader was replaced within seconds, 17 times in two minutes, apparently under the
-  load of 1,000 nodes connecting at once. Pacing the reconnections was not tried.
+With fuller batches a large group still reached a tenth of a core's speed on each node. A message through these machines' tunnels
+costs as much as exploring a thousand states, whatever its size, and a worker sent one to each of about 40 links as soon as it had
+anything for it. Now it sends to all links at once and then waits: 0.8 ms a link if it is idle, 2 ms if it has other work (`8272b7f`).
+Sweeps of the two figures were noisier than their effect, so they are round numbers, not an optimum.
+
+## 6. The compiler
+
+Fresh nodes took twice as long as warm ones for their first large run: 41 s against 23 s. Idle nodes now [warm up](warming-up.md).
+With 5, 7 and 8, the same 2e9 states took 18.2 s as a cluster's first job and 13.5 s as its second (333 nodes, `5e2b064`).
+
+## 7. Large tasks that started late
+
+A night without reuse reached under 20% of linear speed-up. Its largest tasks started in order of arrival, and were then moved to
+larger groups again and again, also when nearly done. The first guess was that groups must grow in place. That was not built: once
+the largest tasks [start first](scheduling.md#largest-first), few tasks need to move at all.
+
+| Test night of seed 401, `--no-reuse` | Revisions | States | Commit | Seconds | Million states a second for each working node |
+|---|---|---|---|---|---|
+| 24 nodes, not warmed; again | 19 | 5.8e9 | 5867e0b | 124; 92 | 2.7 the second time |
+| 81 nodes; again | 64 | 2.0e10 | about dd521ff | 83; 73 | 3.0; 3.4 |
+| 338 nodes | 270 | 8.5e10 | 5e2b064 | 82 | 3.1 |
+
+One task alone on one node ran at 3.7 million, and at 4.5 without checkpoints. Copying checkpoints to a second machine takes a
+quarter of a core. Compressing them was tried and left out: zstd saves 30% at most.
+
+## 8. Slow machines
+
+The processors differ by up to 2x, and the slowest owner sets the pace. Relieving it by a new layout, which refills every table, made
+3.9e8 states on 76 nodes take 8 to 17 s. Now the owners keep their tables, and only states whose owner changes are sent again (`bd42bef`):
+4 to 8 s. Owners were first judged by the states that they took in, which an overloaded owner does first; now by those that they expand (`5e2b064`).
+
+## 9. The leader, at 1,000 nodes
+
+See [Keeping the leader](keeping-the-leader.md).
+
+## 10. Three nodes on one core
+
+With the leader steady, `kanban8` on 999 nodes and 338 machines still never ended (`5e2b064`). Three nodes' batches filled each
+machine's tunnel, heartbeats waited behind them, and live nodes were given up. Each restart then shifted the grid, so that every node
+dialled new links. Since `309e42b`, nodes that share a machine share its rate of messages, rounds slow down when the coordinator's waves
+do, heartbeats have their own connection, and survivors keep their places. The net then took 46 s. The four were not measured apart.
 
 ## Faults
 

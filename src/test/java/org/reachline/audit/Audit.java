@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** The command behind {@code scripts/audit}. Exits with 0 if every promise was kept, and 1 if not. */
 @CommandLine.Command(name = "audit", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
-    private static final Workload.Size SIZE = new Workload.Size(60, 200_000, 6_000_000);
+    private static final Workload.Size SIZE = new Workload.Size(60, 200_000, 25_000_000);
 
     enum Step {
         RUN,

@@ -15,6 +15,7 @@ import org.reachline.cli.option.Limits;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
+import org.reachline.cluster.process.HeapWatch;
 import org.reachline.transport.Peer;
 import org.reachline.warmup.WarmUp;
 import org.reachline.web.ApiServer;
@@ -64,6 +65,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config =
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), retention);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
+        HeapWatch.start(ExitCode.NO_VERDICT);
         try (Node node = Node.start(config);
                 var _ = warmsUp(listenHost, config.memoryBytes())
                         ? WarmUp.start(data.resolve("warm-up"), node::idle)

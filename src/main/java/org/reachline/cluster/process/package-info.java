@@ -1,2 +1,2 @@
-/** A cluster of node processes on this machine. */
+/** Node processes: a cluster of them on this machine, and what each has of the machine. */
 package org.reachline.cluster.process;

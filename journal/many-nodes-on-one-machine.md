@@ -33,7 +33,21 @@ These were measured while the machine was busy with other work.
    limit on a cluster that has warmed up.
 3. **Heartbeats.** With 1,000 nodes, 992 of them inside four JVMs, an idle leader used a third of a core, 60% of it in
    the transport. The warm full night took 24 s there. One large group then failed, because 248 nodes in one process ran
-   out of file descriptors; the task halved its group down to 61 nodes and ended with a complete result. A group of 1,000
-   nodes has not been measured on one machine.
+   out of file descriptors; the task halved its group down to 61 nodes and ended with a complete result.
 
 An idle node with `--memory 96m` holds 110 MiB, counting shared pages once, and 127 MiB after a night.
+
+## A group of 990
+
+At bf04807, five member processes and twenty JVMs of 50 nodes each ran on 16 of the cores, beside other work. Each process had a network
+namespace of its own, so links used TLS, and every three nodes shared a machine label. Each figure is one run.
+
+| Run | Seconds |
+|---|---|
+| `kanban8`, `--spread 990`, on new nodes | 84 |
+| Again, with the leader and 300 nodes cut off after 20 s for 15 s, and 50 other nodes lost 20 s later | 124 |
+| A warm test night (seed 463) on the 955 nodes left | 10.5 |
+| `kanban8`, `--spread 900` | 50 |
+
+Only the 50 lost nodes were given up, and the lead changed once. The job with faults then started over, after 19 s spent on two
+checkpoints that proved incomplete. The lost process held 17 machine labels, and so most likely both copies of some states.

@@ -63,7 +63,7 @@ now sampled apart, and the process remembers the finding. The night of seed 201 
 
 A test night of seed 202, on 16 nodes of two threads.
 
-| | `baseline` | 5a3eab3 |
+| | Baseline, ab995fe | 5a3eab3 |
 |---|---|---|
 | Wall time, s | 6.9 | 5.6 |
 | Peak memory, MiB | 3,885 | 4,186 |

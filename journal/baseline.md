@@ -39,6 +39,8 @@ Each is from another machine of the same kind, so compare only within a row.
 |---|---|
 | 925da88 against ab995fe, warm night of seed 8801 | 6.7 s against 7.8 s; 5.3 GiB against 4.1 GiB; a revision's median 2.4 s against 0.6 s |
 | The same, 794,259,810 states of seed 8802 | 18.9 s against 19.2 s, with ranges that overlap |
-| Checkpoints on 16 nodes at 4bafd2a, Kanban-PT-00010 | 15.9 s against 15.1 s without, or 5%. The run without them has since become faster, and the one with them has not. |
-| The fullest of 64 owners at 4bafd2a, before owners were weighed by speed | 1.00 to 1.04 times the mean |
+| Checkpoints on 16 nodes at 4bafd2a, Kanban-PT-00010 | 15.9 s against 15.1 s without, or 5%. |
+| The same at 309e42b and at a5cac38 | 16.3 s against 13.9 s, and 16.2 s against 13.8 s: 17%. The run without them had become faster. |
+| The fullest of 64 owners at 4bafd2a | 1.00 to 1.04 times the mean |
+| The same at 309e42b and a5cac38 | 1.02 to 1.32. On 16 owners, one run of 15 reached 1.25. |
 | The 15 contest nets at 44fc29a, with LTSmin stopped after 60 s | Over 9.0 times as fast in the geometric mean, and 1.5 at least |

@@ -71,7 +71,20 @@ machine's tunnel, heartbeats waited behind them, and live nodes were given up. E
 dialled new links. Since `309e42b`, nodes that share a machine share its rate of messages, rounds slow down when the coordinator's waves
 do, heartbeats have their own connection, and survivors keep their places. The net then took 46 s. The four were not measured apart.
 
+## Not solved
+
+Both showed in the only runs on 400 machines (`967f0c8`), and no fix was tried.
+
+- **Speed-up is 74% on 400 nodes,** where seed 401 on 338 had suggested over 90%. Of the one-core tasks above 1.2e8 states, 115 started in
+  the first 10 s and 158 after 30 to 50 s. The likely cause is that cores go to the owner who holds the fewest before they go to the largest
+  task, so that owners with one revision fill cores with smaller tasks. Starting a late large task on a small group might mend it.
+- **A resumed task crawls.** A task of 1.8e8 states lost its node late in a night. The cluster was full, and the log shows no
+  group for it for 50 s, while the other nodes fell idle. It then had 7 nodes for 23 s, and at last 390. An attempt that is still reading a
+  checkpoint has nothing to hand over, so it could be restarted on a larger group for free.
+
 ## Faults
 
-33 faults on seven machines at `4bafd2a`, 18 of them power cuts and three of those of all machines, under the audit's clients: 5,506
-requests, 502 complete jobs, 11 resumed, and no breach.
+| Commit | Machines | Faults | Power cuts; of all machines | Requests | Jobs | Resumed | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4bafd2a | 7 | 33 | 18; 3 | 5,506 | 502 | 11 | 0 |
+| 967f0c8 | 8 | 39 | 15; 4 | 24,825 | 3,814 | 23 | 0 |

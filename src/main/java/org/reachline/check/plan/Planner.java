@@ -66,9 +66,9 @@ public final class Planner implements AutoCloseable {
         return TaskShape.of(CanonicalTask.decode(task));
     }
 
-    /** Returns what happened to the latest similar task that took a while. May block. */
-    public Optional<Forecast> forecast(byte[] task) {
-        return results.forecast(CanonicalTask.decode(task));
+    /** Returns what happened to the latest task of a {@link #shapeOf shape} that took a while. May block. */
+    public Optional<Forecast> forecast(long shape) {
+        return results.forecast(shape);
     }
 
     /**
@@ -142,13 +142,14 @@ public final class Planner implements AutoCloseable {
 
     private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        Pace pace = new Pace(savings, results.forecast(task), TaskShape.isModular(task));
+        long shape = TaskShape.of(task);
+        Pace pace = new Pace(savings, results.forecast(shape), TaskShape.isModular(task));
         Answer answer = new Race(run, threads, pace, options.maxStates()).decide(budget -> compose(task, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {
             Forecast forecast = pace.settle(answer.states(), answer.source() == Source.COMPOSED, stopwatch.elapsed());
             if (forecast.millis() >= MIN_FORECAST_MILLIS) {
-                results.putForecast(task, forecast);
+                results.putForecast(shape, forecast);
             }
         }
         return answer;

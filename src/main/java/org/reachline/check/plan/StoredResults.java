@@ -14,7 +14,6 @@ import java.util.Set;
 import org.reachline.store.Cbor;
 import org.reachline.store.Store;
 import org.reachline.task.Outcome;
-import org.reachline.task.Task;
 
 /**
  * The outcomes and forecasts in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
@@ -36,8 +35,8 @@ final class StoredResults implements AutoCloseable {
         return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
     }
 
-    Optional<Forecast> forecast(Task task) {
-        return store.get(forecastKey(task)).map(bytes -> Cbor.read(bytes, Forecast.class));
+    Optional<Forecast> forecast(long shape) {
+        return store.get(forecastKey(shape)).map(bytes -> Cbor.read(bytes, Forecast.class));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */
@@ -56,8 +55,8 @@ final class StoredResults implements AutoCloseable {
         store.put(Bytes.concat(OUTCOME, task), Cbor.write(outcome));
     }
 
-    void putForecast(Task task, Forecast forecast) {
-        store.put(forecastKey(task), Cbor.write(forecast));
+    void putForecast(long shape, Forecast forecast) {
+        store.put(forecastKey(shape), Cbor.write(forecast));
     }
 
     @Override
@@ -69,7 +68,7 @@ final class StoredResults implements AutoCloseable {
         return Bytes.concat(MODULE, Longs.toByteArray(hash));
     }
 
-    private static byte[] forecastKey(Task task) {
-        return Bytes.concat(FORECAST, Longs.toByteArray(TaskShape.of(task)));
+    private static byte[] forecastKey(long shape) {
+        return Bytes.concat(FORECAST, Longs.toByteArray(shape));
     }
 }

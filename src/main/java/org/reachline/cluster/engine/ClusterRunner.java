@@ -49,10 +49,7 @@ final class ClusterRunner implements TaskRunner {
         lookups.execute(() -> {
             try {
                 planner.stored(task, options)
-                        .ifPresentOrElse(
-                                run.answer::complete,
-                                () -> run.ask(TaskSpec.of(
-                                        task, options, scope, expectedStates(task, options), shapeOf(task, options))));
+                        .ifPresentOrElse(run.answer::complete, () -> run.ask(specOf(task, options, scope)));
             } catch (RuntimeException | Error failure) {
                 run.fail(failure);
             }
@@ -60,10 +57,11 @@ final class ClusterRunner implements TaskRunner {
         return run;
     }
 
-    /** What composes explores little, so the options are part of the shape. */
-    private static long shapeOf(byte[] task, CheckOptions options) {
-        return Planner.shapeOf(task)
-                + (options.reuse() ? options.method().name().hashCode() : 0);
+    /** What composes explores little, so the options are part of the shape that the leader is told. */
+    private TaskSpec specOf(byte[] task, CheckOptions options, String scope) {
+        long shape = Planner.shapeOf(task);
+        int ofOptions = options.reuse() ? options.method().name().hashCode() : 0;
+        return TaskSpec.of(task, options, scope, expectedStates(shape, options), shape + ofOptions);
     }
 
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
@@ -71,11 +69,11 @@ final class ClusterRunner implements TaskRunner {
         return ranOutOfHeap;
     }
 
-    private long expectedStates(byte[] task, CheckOptions options) {
+    private long expectedStates(long shape, CheckOptions options) {
         if (!options.reuse()) {
             return 0;
         }
-        return planner.forecast(task)
+        return planner.forecast(shape)
                 .filter(forecast -> !forecast.composed() || options.method() == CheckOptions.Method.EXPLORE)
                 .map(Forecast::states)
                 .orElse(0L);

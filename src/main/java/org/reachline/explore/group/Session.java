@@ -74,6 +74,10 @@ public final class Session {
         return group.nodeOf(worker).name().equals(environment.self().name());
     }
 
+    public boolean sharesMachine(int worker) {
+        return group.nodeOf(worker).machine().equals(environment.self().machine());
+    }
+
     /** Sends a message, and returns the bytes it puts on the network. A broken link fails the sender. */
     public int send(Actor sender, int to, Message message) {
         Peer node = group.nodeOf(to);

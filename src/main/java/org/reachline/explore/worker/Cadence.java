@@ -1,9 +1,7 @@
 package org.reachline.explore.worker;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.explore.group.Session;
-import org.reachline.transport.Peer;
 
 /**
  * Says when a worker's batches may leave. A message between nodes costs as much as exploring a thousand states, so a
@@ -28,16 +26,12 @@ final class Cadence {
 
     /** Each of the hops is a worker that this one sends to. The first round may leave at once. */
     Cadence(Session session, IntStream hops) {
-        Peer self = session.environment().self();
-        List<Peer> links = hops.filter(hop -> !session.isLocal(hop))
-                .mapToObj(session.group()::nodeOf)
-                .toList();
-        long outward = links.stream()
-                .filter(peer -> !peer.machine().equals(self.machine()))
-                .count();
+        int[] links = hops.filter(hop -> !session.isLocal(hop)).toArray();
+        long outward =
+                IntStream.of(links).filter(hop -> !session.sharesMachine(hop)).count();
         // The nodes of one machine share its way out.
-        long load = Math.min(
-                MOST_LINKS, links.size() - outward + outward * session.group().nodesOn(self.machine()));
+        long sharers = session.group().nodesOn(session.environment().self().machine());
+        long load = Math.min(MOST_LINKS, links.length - outward + outward * sharers);
         idleNanos = load * IDLE_NANOS_PER_LINK;
         busyNanos = load * BUSY_NANOS_PER_LINK;
         crossesMachines = outward > 0;

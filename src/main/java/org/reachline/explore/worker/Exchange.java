@@ -93,11 +93,7 @@ final class Exchange implements AutoCloseable {
 
     /** Within a machine, moving a one-word state costs less than compressing it. */
     private boolean compresses(int owner) {
-        boolean sameMachine = session.group()
-                .nodeOf(owner)
-                .machine()
-                .equals(session.environment().self().machine());
-        return !sameMachine || (wide && !session.isLocal(owner));
+        return !session.sharesMachine(owner) || (wide && !session.isLocal(owner));
     }
 
     private void route(Batch batch) {

@@ -86,7 +86,8 @@ public final class CanonicalTask {
         return byPath;
     }
 
-    private Witness restore(Witness witness) {
+    /** Turns a witness of the decoded task into one of the original task. */
+    public Witness restore(Witness witness) {
         int entry = order.configurations().original(witness.entry());
         int current = entry;
         List<Move> moves = new ArrayList<>();
@@ -101,7 +102,7 @@ public final class CanonicalTask {
                 }
             }
         }
-        return new Witness(restore(witness.goal()), entry, moves);
+        return new Witness(restore(witness.goal()), entry, moves, witness.traceLeftOut());
     }
 
     private Goal restore(Goal goal) {

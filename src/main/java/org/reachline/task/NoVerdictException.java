@@ -1,6 +1,11 @@
 package org.reachline.task;
 
-/** A task cannot be answered. The message is for the user. */
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A task cannot be answered. The message is for the user, and what was found until then still holds. */
 public final class NoVerdictException extends RuntimeException {
     /** Why not. Only a lack of memory or disk can be cured by other or more nodes. */
     public enum Reason {
@@ -14,10 +19,29 @@ public final class NoVerdictException extends RuntimeException {
     }
 
     private final Reason reason;
+    private final transient List<Witness> witnesses;
 
     public NoVerdictException(Reason reason, String message) {
+        this(reason, message, List.of());
+    }
+
+    public NoVerdictException(Reason reason, String message, List<Witness> witnesses) {
         super(message);
         this.reason = reason;
+        this.witnesses = List.copyOf(witnesses);
+    }
+
+    /** Returns the witnesses of the goals that were met before the task was given up, one for each. */
+    public List<Witness> witnesses() {
+        return witnesses;
+    }
+
+    /** Returns the same failure with further witnesses. Of two for one goal, the first is kept. */
+    public NoVerdictException withWitnesses(List<Witness> further) {
+        Map<Goal, Witness> byGoal = new LinkedHashMap<>();
+        Stream.concat(witnesses.stream(), further.stream())
+                .forEach(witness -> byGoal.putIfAbsent(witness.goal(), witness));
+        return new NoVerdictException(reason, String.valueOf(getMessage()), List.copyOf(byGoal.values()));
     }
 
     public Reason reason() {

@@ -56,7 +56,8 @@ public record TimeScale(long unit) {
                 witness.entry(),
                 witness.moves().stream()
                         .map(move -> move.withDelay(move.delay() * unit))
-                        .toList());
+                        .toList(),
+                witness.traceLeftOut());
     }
 
     /** Turns a state of the task into one of the shrunk task. */

@@ -58,7 +58,8 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         return new Witness(
                 new Goal(goal.kind(), configurations.get(goal.configuration()), index),
                 configurations.get(witness.entry()),
-                witness.moves().stream().map(this::lift).toList());
+                witness.moves().stream().map(this::lift).toList(),
+                witness.traceLeftOut());
     }
 
     private Move lift(Move move) {

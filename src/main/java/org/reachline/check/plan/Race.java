@@ -97,7 +97,8 @@ final class Race implements Budget {
             if (lost.reason() == Reason.OVER_BUDGET
                     && failure.getCause() instanceof NoVerdictException limit
                     && (limit.reason() == Reason.STATE_LIMIT || limit.reason() == Reason.OUT_OF_MEMORY)) {
-                throw new NoVerdictException(limit.reason(), limit.getMessage() + "; " + lost.getMessage());
+                throw new NoVerdictException(
+                        limit.reason(), limit.getMessage() + "; " + lost.getMessage(), limit.witnesses());
             }
             throw failure;
         }

@@ -85,8 +85,7 @@ final class ClusterRunner implements TaskRunner {
                 Answer answer = answered.answer().unpack(Answer.class);
                 yield reply.shared() ? Answer.reusing(answer.outcome()) : answer;
             }
-            case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String message) ->
-                throw new NoVerdictException(reason, message);
+            case TaskEnding.NoVerdict none -> throw none.toException();
             case TaskEnding.Interrupted(String message) -> throw gaveUp(message);
             case TaskEnding.Crashed(String message) -> throw gaveUp(message);
         };

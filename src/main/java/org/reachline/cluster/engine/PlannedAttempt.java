@@ -80,7 +80,7 @@ final class PlannedAttempt implements Engine.Coordinator {
         return switch (Failures.cause(failure)) {
             case InterruptedAttemptException interrupted ->
                 new TaskEnding.Interrupted(String.valueOf(interrupted.getMessage()));
-            case NoVerdictException none -> new TaskEnding.NoVerdict(none.reason(), Failures.describe(none));
+            case NoVerdictException none -> TaskEnding.NoVerdict.of(none);
             case Throwable other -> new TaskEnding.Crashed(Failures.describe(other));
         };
     }

@@ -1,7 +1,9 @@
 package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Witness;
 
 /** How an attempt at a task ended. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -18,8 +20,27 @@ public sealed interface TaskEnding {
         }
     }
 
-    /** The task has no answer on these nodes. */
-    record NoVerdict(NoVerdictException.Reason reason, String message) implements TaskEnding {}
+    /** The task has no answer on these nodes, but an array of {@link Witness} was found. */
+    record NoVerdict(NoVerdictException.Reason reason, String message, Packed witnesses) implements TaskEnding {
+        public NoVerdict(NoVerdictException.Reason reason, String message) {
+            this(reason, message, Packed.ofValue(List.of()));
+        }
+
+        public static NoVerdict of(NoVerdictException failure) {
+            Packed witnesses =
+                    Packed.ofValue(Witness.withinLimit(failure.witnesses()).toArray(Witness[]::new));
+            return new NoVerdict(failure.reason(), String.valueOf(failure.getMessage()), witnesses);
+        }
+
+        public NoVerdictException toException() {
+            return new NoVerdictException(reason, message, List.of(witnesses.unpack(Witness[].class)));
+        }
+
+        @Override
+        public int size() {
+            return witnesses.size();
+        }
+    }
 
     /** Another attempt may succeed. */
     record Interrupted(String message) implements TaskEnding {}

@@ -109,7 +109,7 @@ final class Attempts {
             case TaskEnding.Interrupted _ when attempt.suspended() -> requeue(attempt);
             case TaskEnding.Interrupted(String cause) -> fail(attempt, Setbacks.Kind.INTERRUPTED, cause, ending);
             case TaskEnding.Crashed(String cause) -> fail(attempt, Setbacks.Kind.CRASHED, cause, ending);
-            case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause) -> {
+            case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
                     case DISK_FULL -> fail(attempt, Setbacks.Kind.DISK_FULL, cause, ending);

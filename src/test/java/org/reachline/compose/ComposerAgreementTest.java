@@ -8,12 +8,10 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.canonical.CanonicalTask;
-import org.reachline.compose.layout.Grain;
 import org.reachline.model.Rules;
-import org.reachline.space.Spaces;
-import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -28,14 +26,8 @@ import org.reachline.testing.ScaledModels;
 class ComposerAgreementTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 250);
 
-    /** Splits every composite, builds every space on demand, tidies all the time and seeks paths from both ends. */
-    private static final Tuning AS_IF_LARGE = new Tuning(new Grain(0, 0), 0, 1, 0, 0);
-
-    private static final Tuning WALKING = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 5_000);
-
     private final MemoryPool memory = new MemoryPool(1 << 30);
-    private final Composer composer = new Composer(Store.NONE, memory);
-    private final Composer strained = new Composer(Store.NONE, memory, AS_IF_LARGE);
+    private final Compositions compositions = new Compositions(memory);
 
     @Test
     void answersRandomModularTasksLikePlainExploration() {
@@ -83,6 +75,25 @@ class ComposerAgreementTest {
         assertThat(bounded).isGreaterThan(SEEDS / 3);
     }
 
+    /** Only two starters at once could trigger {@code j}, and only through it could {@code b} force {@code x}. */
+    @ParameterizedTest
+    @CsvSource({"single, 1, 2", "concurrent, 2, 6"})
+    void inventsNoEventBehindAConjunction(String firing, long states, long edges) {
+        Task task = Task.of(Models.parse("""
+                module A {
+                  input event e  output event o = j  place p = 2, q = 1, r
+                  transition a : p -> p  transition b : p -> p
+                  transition j : -> on a and b  transition x : q -> r on e
+                }
+                module B { input event e  output event o = t  transition t : -> on e }
+                configuration C { instance a : A  instance b : B  connect a.o -> b.e  connect b.o -> a.e }
+                """ + "firing " + firing));
+        assertThat(compositions.of(task).values()).allSatisfy(outcome -> {
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(states);
+            assertThat(outcome.shares().getFirst().edges()).isEqualTo(edges);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "firing concurrent", "timing earliest"})
     void answersALineThatWearsOut(String rule) {
@@ -104,13 +115,9 @@ class ComposerAgreementTest {
 
     private void assertAgrees(Task task, String description) {
         Outcome expected = PlainExplorer.explore(task);
-        Workshop workshop = new Workshop(new Spaces(Store.NONE), List.of(memory), WALKING);
-        for (Outcome actual : List.of(
-                composer.compose(task, _ -> {}).outcome(),
-                strained.compose(task, _ -> {}).outcome(),
-                new Attempt(workshop, _ -> {}).run(task, true, (_, _) -> {}))) {
-            Outcomes.assertAgree(task, expected, actual, description);
-        }
+        compositions
+                .of(task)
+                .forEach((way, actual) -> Outcomes.assertAgree(task, expected, actual, description + ", " + way));
     }
 
     private static String plainNet(SplittableRandom random) {

@@ -42,7 +42,12 @@ public final class RandomModels {
     /** Returns a task that may have several entries, and switches that lead outside. */
     public static Task task(long seed) {
         Model model = model(seed);
-        Dice dice = new Dice(~seed);
+        Task wide = cut(model, new Dice(~seed));
+        return PlainExplorer.tryExplore(wide, STATE_LIMIT).isPresent() ? wide : Task.of(wide.model());
+    }
+
+    /** Makes some switches that keep nothing lead outside, and some more configurations entries. */
+    static Task cut(Model model, Dice dice) {
         List<Switch> switches = model.switches().stream()
                 .map(change -> change.kept().isEmpty() && dice.chance(0.5)
                         ? new Switch(
@@ -55,13 +60,12 @@ public final class RandomModels {
                         : change)
                 .toList();
         Model part = new Model(model.configurations(), switches, model.rules(), model.initial());
-        Task wide = new Task(
+        return new Task(
                 part,
                 IntStream.range(0, model.configurations().size())
                         .filter(index -> index == model.initial() || dice.chance(0.4))
                         .boxed()
                         .toList());
-        return PlainExplorer.tryExplore(wide, STATE_LIMIT).isPresent() ? wide : Task.of(part);
     }
 
     private Draft write() {

@@ -33,7 +33,12 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
                         Relation.IDENTITY,
                         relations);
             case LevelLayout.OfComponents components ->
-                ofComponents(configuration, rules, new Wiring(configuration, components.levels()), relations, meter);
+                ofComponents(
+                        configuration,
+                        rules,
+                        new Wiring(configuration, rules.firing(), components.levels()),
+                        relations,
+                        meter);
         };
     }
 
@@ -50,19 +55,23 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
         List<List<Relation>> steps = Stream.<List<Relation>>generate(ArrayList::new)
                 .limit(wiring.levels().size())
                 .toList();
-        groups.forEach((reach, starters) -> {
-            int top = reach.support().nextSetBit(0);
-            steps.get(top).add(JointMove.steps(wiring, relations, constraints, starters, top));
-        });
+        for (List<Integer> starters : groups.values()) {
+            JointMove.Steps group = JointMove.steps(wiring, relations, constraints, starters);
+            steps.get(group.top()).add(group.relation());
+        }
         boolean timed = Arrays.stream(configuration.clockStops()).anyMatch(stop -> stop > 0);
         Relation tick = timed ? JointMove.tick(wiring, relations, constraints) : Relation.IDENTITY;
         if (rules.firing() == Rules.Firing.SINGLE || spontaneous.isEmpty()) {
             return ofSteps(steps, tick, relations);
         }
         // Steps that start in one place are concurrent steps too, and let saturation do most of the work low down.
-        Relation concurrent = JointMove.steps(wiring, relations, constraints, spontaneous, 0);
-        steps.getFirst().add(concurrent);
-        return new Dynamics(unite(steps, relations), concurrent, tick);
+        JointMove.Steps concurrent = JointMove.steps(wiring, relations, constraints, spontaneous);
+        steps.get(concurrent.top()).add(concurrent.relation());
+        Relation whole = concurrent.relation();
+        for (int level = concurrent.top(); level > 0; level--) {
+            whole = relations.above(whole);
+        }
+        return new Dynamics(unite(steps, relations), whole, tick);
     }
 
     private static Dynamics ofSteps(List<List<Relation>> steps, Relation tick, Relations relations) {

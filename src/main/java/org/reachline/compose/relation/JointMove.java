@@ -55,10 +55,15 @@ final class JointMove {
         this.lastStart = lastStart;
     }
 
-    /** Returns the steps that start with any of these transitions, as a relation of the level {@code top}. */
-    static Relation steps(
-            Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters, int top) {
+    /** Steps as a relation of the highest level that they change or test. */
+    record Steps(int top, Relation relation) {}
+
+    /** Returns the steps that start with any of these transitions. */
+    static Steps steps(Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters) {
         BitSet cone = wiring.cone(starters);
+        BitSet support = wiring.support(cone);
+        // A signal whose level the relation left out could take any value, so the relation starts at the first of them.
+        int top = support.nextSetBit(0);
         Map<Integer, BitSet> possible = new HashMap<>();
         LocalMoves moves = (level, value) -> wiring.levels()
                 .get(level)
@@ -68,8 +73,10 @@ final class JointMove {
                                 level, _ -> localPart(wiring.levels().get(level), cone)));
         int lastStart =
                 starters.stream().mapToInt(wiring::levelOfTransition).max().orElseThrow();
-        return new JointMove(wiring, relations, constraints, cone, wiring.support(cone), moves, lastStart)
-                .at(new Position(top, Constraints.TRUE, false));
+        return new Steps(
+                top,
+                new JointMove(wiring, relations, constraints, cone, support, moves, lastStart)
+                        .at(new Position(top, Constraints.TRUE, false)));
     }
 
     /** Returns the passing of one unit of time, where no transition is due. */

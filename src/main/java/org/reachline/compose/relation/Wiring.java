@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.compose.layout.ComponentLevel;
 import org.reachline.model.Configuration;
+import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.ordering.Precedence;
 
@@ -18,13 +19,15 @@ final class Wiring {
     private final int[] levelOfPlace;
     private final int[] levelOfTransition;
     private final Precedence forcing;
+    private final Rules.Firing firing;
 
     /**
      * What a spontaneous transition's steps involve beyond its own level. Those that agree in it share one relation.
      */
     record Reach(int level, BitSet support, BitSet forcedElsewhere) {}
 
-    Wiring(Configuration configuration, List<ComponentLevel> levels) {
+    Wiring(Configuration configuration, Rules.Firing firing, List<ComponentLevel> levels) {
+        this.firing = firing;
         this.configuration = configuration;
         this.levels = levels;
         forcing = Precedence.of(configuration.transitions(), Transition::triggers);
@@ -74,6 +77,16 @@ final class Wiring {
 
     /** Returns the transitions that a step could contain if it starts with some of these. */
     BitSet cone(List<Integer> starters) {
+        if (firing == Rules.Firing.CONCURRENT) {
+            return forcedTogether(starters);
+        }
+        BitSet cone = new BitSet();
+        starters.forEach(starter -> cone.or(forcedTogether(List.of(starter))));
+        return cone;
+    }
+
+    /** Starters that fire together can complete an {@code and} that none of them completes alone. */
+    private BitSet forcedTogether(List<Integer> starters) {
         BitSet cone = new BitSet();
         Deque<Integer> open = new ArrayDeque<>(starters);
         while (!open.isEmpty()) {

@@ -1,0 +1,66 @@
+package org.reachline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.CanonicalTasks;
+import org.reachline.compose.Compositions;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.testing.DenseModels;
+import org.reachline.testing.Outcomes;
+
+/**
+ * Compares every method with the plain interpreter on densely wired models. For a long run, or to replay one seed, set
+ * {@code -Dreachline.seed=FIRST -Dreachline.seeds=COUNT}.
+ */
+class MethodAgreementTest {
+    private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
+    private static final long SEEDS = Long.getLong("reachline.seeds", 3_000);
+    private static final int FAILURES_SHOWN = 3;
+    private static final CheckOptions EXPLORE =
+            new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+
+    private final MemoryPool memory = new MemoryPool(1 << 30);
+    private final Compositions compositions = new Compositions(memory);
+
+    @Test
+    void everyMethodAnswersLikeTheInterpreter(@TempDir Path folder) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new CanonicalTasks(Store.NONE))) {
+            List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                    .parallel()
+                    .mapToObj(seed -> disagreement(seed, explorer))
+                    .flatMap(Optional::stream)
+                    .toList();
+            assertThat(failures.stream().limit(FAILURES_SHOWN))
+                    .as("%d of %d models disagree", failures.size(), SEEDS)
+                    .isEmpty();
+        }
+    }
+
+    private Optional<String> disagreement(long seed, LocalExplorer explorer) {
+        DenseModels.Sample sample = DenseModels.sample(seed);
+        CanonicalTask canonical = CanonicalTask.of(sample.task());
+        try {
+            Map<String, Outcome> outcomes = compositions.of(CanonicalTask.decode(canonical.bytes()));
+            outcomes.put(
+                    "explored",
+                    explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
+            outcomes.forEach((method, outcome) ->
+                    Outcomes.assertAgree(sample.task(), sample.expected(), canonical.restore(outcome), method));
+            return Optional.empty();
+        } catch (AssertionError | RuntimeException failure) {
+            return Optional.of("seed %d: %s%n%s".formatted(seed, failure, sample.text()));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package org.reachline.compose;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.reachline.compose.layout.Grain;
+import org.reachline.space.Spaces;
+import org.reachline.store.Store;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+
+/** Composes small tasks in every layout, and in the ways that only large ones take by themselves. Thread-safe. */
+public final class Compositions {
+    /** Splits every composite, builds every space on demand, tidies all the time and seeks paths from both ends. */
+    private static final Tuning AS_IF_LARGE = new Tuning(new Grain(0, 0), 0, 1, 0, 0);
+
+    private static final Tuning WALKING = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 5_000);
+
+    private final Composer usual;
+    private final Composer strained;
+    private final Workshop walking;
+
+    public Compositions(MemoryPool memory) {
+        usual = new Composer(Store.NONE, memory);
+        strained = new Composer(Store.NONE, memory, AS_IF_LARGE);
+        walking = new Workshop(new Spaces(Store.NONE), List.of(memory), WALKING);
+    }
+
+    /** Returns each way's outcome, by its name. */
+    public Map<String, Outcome> of(Task task) {
+        Map<String, Outcome> outcomes = new LinkedHashMap<>();
+        outcomes.put("composed", usual.compose(task, _ -> {}).outcome());
+        outcomes.put("composed as if large", strained.compose(task, _ -> {}).outcome());
+        outcomes.put("composed upside down", new Attempt(walking, _ -> {}).run(task, true, (_, _) -> {}));
+        return outcomes;
+    }
+}

@@ -16,8 +16,11 @@ import org.reachline.task.Task;
 
 /** Writes a task in a given order, with no names. {@link TaskReader} reads the same fields in the same order. */
 final class TaskWriter {
-    /** Changes whenever the bytes of a task or their meaning do. */
-    static final int FORMAT_VERSION = 1;
+    /**
+     * Changes whenever the bytes of a task or their meaning do, and whenever a wrong answer is corrected: results and
+     * checkpoints are kept under these bytes.
+     */
+    static final int FORMAT_VERSION = 2;
 
     static final int NOT = 0;
     static final int AND = 1;

@@ -6,7 +6,9 @@ import java.util.Optional;
 
 /** The bytes of one stored file: format version, key length, key, value, and a checksum of all that. */
 final class EntryFormat {
-    private static final int VERSION = 1;
+    /** Raising this discards every kind of stored value. Version 1 may hold results with events that never occur. */
+    private static final int VERSION = 2;
+
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private EntryFormat() {}

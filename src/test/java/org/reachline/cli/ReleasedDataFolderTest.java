@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
 import org.reachline.testing.ReleasedFiles;
 
-/** Checks models in the data folders that a released version left. */
+/** Checks models in the data folders that a released version left. Its results may be wrong, so nothing is reused. */
 class ReleasedDataFolderTest {
     @TempDir
     Path folder;
@@ -22,18 +22,18 @@ class ReleasedDataFolderTest {
     }
 
     @Test
-    void storedResultsAreReused() {
+    void storedResultsAreWorkedOutAgain() {
         Result.Complete result =
                 complete(Run.of("check", "--json", "--data", folder.resolve("local"), folder.resolve("pusher.tnces"))
                         .expect(1));
 
         assertThat(result.states()).isEqualTo(8);
-        assertThat(result.work().configurationsReused()).isEqualTo(2);
-        assertThat(result.work().exploredStates()).isZero();
+        assertThat(result.work().configurationsReused()).isZero();
+        assertThat(result.work().exploredStates()).isPositive();
     }
 
     @Test
-    void storedSpacesServeAChangedModel() throws IOException {
+    void storedSpacesAreBuiltAgain() throws IOException {
         Path model = folder.resolve("pusher.tnces");
         Files.writeString(model, Files.readString(model).replaceAll("(?m)^switch .*$", ""));
 
@@ -42,12 +42,12 @@ class ReleasedDataFolderTest {
                         .expect(1));
 
         assertThat(result.work().configurationsReused()).isZero();
-        assertThat(result.work().componentsReused()).isEqualTo(2);
-        assertThat(result.work().componentsBuilt()).isZero();
+        assertThat(result.work().componentsReused()).isZero();
+        assertThat(result.work().componentsBuilt()).isEqualTo(2);
     }
 
     @Test
-    void aKilledCheckResumesFromItsCheckpoint() {
+    void aKilledCheckStartsAgain() {
         Result.Complete result = complete(Run.of(
                         "check",
                         "--json",
@@ -59,7 +59,7 @@ class ReleasedDataFolderTest {
                         folder.resolve("line/main.tnces"))
                 .expect(0));
 
-        assertThat(result.work().resumedStates()).isEqualTo(20_950);
+        assertThat(result.work().resumedStates()).isZero();
         assertThat(result.states()).isEqualTo(412_160);
         assertThat(result.edges()).isEqualTo(1_506_317);
     }

@@ -2,6 +2,11 @@ package org.reachline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.testing.MemoryNetwork;
+import org.reachline.testing.ReleasedFiles;
 import org.reachline.transport.Peer;
 
 final class ReplicatedStoreTest {
@@ -77,6 +83,22 @@ final class ReplicatedStoreTest {
         start("a");
         stores.getFirst().put(key(0), VALUE);
         assertThat(stores.getFirst().get(key(0))).contains(VALUE);
+    }
+
+    @Test
+    void nothingThatAReleasedVersionStoredIsServed() throws IOException {
+        ReleasedFiles.unpack(folder);
+        Path held = Files.move(folder.resolve("local/store"), folder.resolve("node0"));
+        start("a", "b");
+
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(held, "*.entry")) {
+            assertThat(Lists.newArrayList(entries)).hasSize(8).allSatisfy(entry -> {
+                ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(entry)).position(Integer.BYTES);
+                byte[] key = new byte[bytes.getInt()];
+                bytes.get(key);
+                assertThat(stores).allMatch(store -> store.get(key).isEmpty());
+            });
+        }
     }
 
     private void start(String... machines) {

@@ -13,7 +13,7 @@ import org.reachline.transport.Peer;
  * @param holders the nodes that hold the manifest
  */
 record Pointer(int version, int generation, String file, List<Peer> holders) {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     /** Reads the entries of a log, and passes over those of another version. */
     static List<Pointer> readAll(List<byte[]> entries) {

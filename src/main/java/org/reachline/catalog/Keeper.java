@@ -23,6 +23,7 @@ import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.Tuning;
+import org.reachline.concurrent.SchedulingThread;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
@@ -44,8 +45,7 @@ final class Keeper implements AutoCloseable {
     private final Custody custody;
     private final Tuning tuning;
     private final Function<Replica, Surveyor> surveyors;
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("catalog-keeper").factory());
+    private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-keeper");
     private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile @Nullable Group news;
     private volatile @Nullable Run run;

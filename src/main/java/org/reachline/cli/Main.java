@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
+import org.reachline.concurrent.ThreadFailures;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -43,6 +45,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        ThreadFailures.haltOnDeath(ExitCode.NO_VERDICT);
         Preloading.start(System.getProperty("reachline.role", ""));
         System.exit(run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments));
     }

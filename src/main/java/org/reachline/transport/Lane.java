@@ -17,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.ThreadFailures;
 
 /** One I/O thread and its links. What one lane has to do never delays another. Thread-safe. */
 final class Lane {
@@ -43,12 +44,15 @@ final class Lane {
         for (Topic topic : Topic.values()) {
             unsentBytes.put(topic, new AtomicLong());
         }
-        thread = Sockets.newIoThread(threadName);
+        thread = new IoThread(threadName);
         dialer = new Dialer(thread, credentials, encryption, this::deliver);
         acceptor = new Acceptor(self.name(), credentials, encryption, handlers, this::deliver);
         long tickMillis = Link.TICK.toMillis();
         var _ = thread.scheduleWithFixedDelay(
-                () -> links().forEach(Link::tick), tickMillis, tickMillis, TimeUnit.MILLISECONDS);
+                ThreadFailures.reporting(() -> links().forEach(Link::tick)),
+                tickMillis,
+                tickMillis,
+                TimeUnit.MILLISECONDS);
     }
 
     EventLoop thread() {
@@ -129,8 +133,10 @@ final class Lane {
                 try {
                     checkState(!closed, "this node is stopping");
                     dispatch.run(sent);
-                } catch (IOException | RuntimeException e) {
+                } catch (IOException | RuntimeException | OutOfMemoryError e) {
                     sent.completeExceptionally(e);
+                } catch (Error e) {
+                    ThreadFailures.report(e);
                 }
             });
         } catch (IOException | RejectedExecutionException e) {

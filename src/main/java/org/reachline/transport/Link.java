@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.ThreadFailures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,6 +138,9 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (error instanceof Error && !(error instanceof OutOfMemoryError)) {
+            ThreadFailures.report(error);
+        }
         close(error);
     }
 

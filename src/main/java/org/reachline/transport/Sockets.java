@@ -5,37 +5,19 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 
-/** The settings of the I/O threads and of every link's socket: little memory for each, and short turns. */
+/** The settings of every link's socket: little memory for each, and short turns. */
 final class Sockets {
     private static final int PAGE_BYTES = 8 << 10;
 
     /** Memory is taken 2^7 pages, 1 MiB, at a time. */
     private static final int CHUNK_ORDER = 7;
 
-    /** By default a busy sender keeps the I/O thread from reading for a whole second. */
-    private static final int TASK_TURN_MILLIS = 10;
-
     private static final int READS_PER_TURN = 4;
     private static final ByteBufAllocator BUFFERS =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, CHUNK_ORDER, 0, 0, false);
 
     private Sockets() {}
-
-    static EventLoop newIoThread(String name) {
-        return new SingleThreadIoEventLoop(
-                null,
-                new DefaultThreadFactory(name, true),
-                NioIoHandler.newFactory(),
-                Integer.MAX_VALUE,
-                RejectedExecutionHandlers.reject(),
-                TASK_TURN_MILLIS);
-    }
 
     static void configure(Channel channel) {
         channel.config().setAllocator(BUFFERS);

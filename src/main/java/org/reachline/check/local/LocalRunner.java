@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +16,7 @@ import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.Planner;
+import org.reachline.concurrent.SchedulingThread;
 import org.reachline.task.CheckOptions;
 
 /**
@@ -33,8 +33,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     private final LocalEngine engine;
     private final int threads;
     private final BooleanSupplier moreJobsComing;
-    private final ScheduledExecutorService decisions = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("local-runner").factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledThreadPoolExecutor decisions = new SchedulingThread("local-runner");
 
     private final WaitingRuns waiting = new WaitingRuns();
     private final RunningRuns running = new RunningRuns();
@@ -48,6 +47,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
         this.engine = engine;
         this.threads = threads;
         this.moreJobsComing = moreJobsComing;
+        decisions.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         Turns turns = new Turns(threads, running, waiting);
         ThreadShares shares = new ThreadShares(threads, running, waiting);
         Runnable tick = () -> {

@@ -5,12 +5,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.Ticket;
+import org.reachline.concurrent.SchedulingThread;
 import org.reachline.report.Words;
 import org.reachline.task.Progress;
 
@@ -32,8 +32,7 @@ public final class ProgressLine implements AutoCloseable {
     private final Supplier<Progress> progress;
     private final Supplier<String> remark;
     private final Deque<Long> recentStates = new ArrayDeque<>();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().factory());
+    private final ScheduledExecutorService timer = new SchedulingThread("progress");
     private boolean drawn;
 
     public ProgressLine(PrintWriter err, Supplier<Progress> progress, Supplier<String> remark) {

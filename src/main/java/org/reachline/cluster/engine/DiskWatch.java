@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.reachline.concurrent.SchedulingThread;
 import org.reachline.explore.Explorer;
 
 /** Looks at a node's disk on a thread of its own, so that a slow disk cannot delay heartbeats. Thread-safe. */
@@ -16,8 +16,7 @@ final class DiskWatch implements AutoCloseable {
 
     private final Path folder;
     private final Explorer explorer;
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("disk-watch").factory());
+    private final ScheduledExecutorService thread = new SchedulingThread("disk-watch");
     private volatile long freeBytes;
     private volatile Set<String> storedRuns = Set.of();
 

@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,11 @@ import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real environment: one thread that runs a node's {@link Roles}, the system's clocks, and the transport. */
+/**
+ * The real environment: one thread that runs a node's {@link Roles}, the system's clocks, and the transport.
+ *
+ * <p>An event that throws may have left the roles half changed. It ends the thread, and with it the node.
+ */
 final class EventLoop implements Environment, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final long TICK_MILLIS = 100;
@@ -40,8 +45,8 @@ final class EventLoop implements Environment, AutoCloseable {
         thread = Optional.of(Thread.ofPlatform().daemon().name("node").start(() -> run(roles)));
         return (payload, wayBack) -> {
             if (!overloaded()) {
-                execute(() ->
-                        roles.receive(Cbor.read(payload, Packet.class), answer -> wayBack.accept(Cbor.write(answer))));
+                execute(() -> read(payload)
+                        .ifPresent(packet -> roles.receive(packet, answer -> wayBack.accept(Cbor.write(answer)))));
             }
         };
     }
@@ -92,16 +97,17 @@ final class EventLoop implements Environment, AutoCloseable {
                 batch.add(roles::tick);
             }
             batch.add(roles::flush);
-            batch.forEach(EventLoop::runAlone);
+            batch.forEach(Runnable::run);
         }
     }
 
-    /** One bad packet, or a heap that a model has filled for a moment, must not silence the node. */
-    private static void runAlone(Runnable event) {
+    /** A packet that cannot be read has changed nothing and is not acknowledged, so it is as good as lost on the way. */
+    private static Optional<Packet> read(byte[] payload) {
         try {
-            event.run();
-        } catch (RuntimeException | OutOfMemoryError failure) {
-            LOG.error("An event failed", failure);
+            return Optional.of(Cbor.read(payload, Packet.class));
+        } catch (UncheckedIOException | OutOfMemoryError failure) {
+            LOG.warn("Dropped a packet that cannot be read: {}", failure.toString());
+            return Optional.empty();
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
@@ -36,9 +37,13 @@ final class CoordinatedAttempt implements CheckpointLog {
     }
 
     void start(Engine engine) {
-        Engine.Coordinator started = engine.start(order.attempt(), this);
-        coordinator = Optional.of(started);
-        var _ = started.ending().thenAcceptAsync(this::end, environment);
+        try {
+            Engine.Coordinator started = engine.start(order.attempt(), this);
+            coordinator = Optional.of(started);
+            environment.when(started.ending(), this::end, failure -> end(crash(failure)));
+        } catch (RuntimeException | Error failure) {
+            report(crash(failure));
+        }
     }
 
     Progress progress() {
@@ -93,10 +98,18 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     private void end(TaskEnding ending) {
         if (coordinator.isPresent()) {
-            ended = Optional.of(new Report.AttemptEnded(
-                    order.attempt().task().run(), order.attempt().number(), ending));
-            ended.ifPresent(reports);
+            report(ending);
         }
+    }
+
+    private void report(TaskEnding ending) {
+        ended = Optional.of(new Report.AttemptEnded(
+                order.attempt().task().run(), order.attempt().number(), ending));
+        ended.ifPresent(reports);
+    }
+
+    private static TaskEnding crash(Throwable failure) {
+        return new TaskEnding.Crashed(Failures.describe(failure));
     }
 
     private static void refuse(CompletableFuture<Void> durable) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
@@ -31,7 +32,15 @@ final class DrivenJob implements Engine.TaskRequests {
         this.reports = reports;
     }
 
-    void watch(Engine.Driver started) {
+    void start(Supplier<Engine.Driver> engine) {
+        try {
+            watch(engine.get());
+        } catch (RuntimeException | Error failure) {
+            watch(new Engine.Driver(CompletableFuture.failedFuture(failure), () -> {}));
+        }
+    }
+
+    private void watch(Engine.Driver started) {
         driver = Optional.of(started);
         var _ = started.ending()
                 .whenComplete((ending, failure) -> whileDriven(() -> {

@@ -19,7 +19,7 @@ import org.reachline.transport.Peer;
  * Carries out the leader's orders on one node. It runs on its environment's thread and is deterministic.
  *
  * <p>Work goes on while there is no leader. A job or an attempt is kept, with its result, until a leader says to drop
- * it, and is reported again in each new session. Call {@link #flush} after each batch of events, and about ten times a
+ * it, and is reported again in each new session. One that the engine cannot start is reported as failed. Call {@link #flush} after each batch of events, and about ten times a
  * second.
  */
 public final class Worker {
@@ -94,7 +94,7 @@ public final class Worker {
             case Order.Drive(JobSpec spec, long ageMillis) -> {
                 DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);
                 Optional.ofNullable(jobs.put(spec.id(), job)).ifPresent(DrivenJob::drop);
-                job.watch(engine.drive(spec, Duration.ofMillis(ageMillis), job));
+                job.start(() -> engine.drive(spec, Duration.ofMillis(ageMillis), job));
             }
             case Order.Reply reply -> Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
             case Order.DropJob(String id) ->

@@ -11,7 +11,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.task.CheckOptions;
 
-/** What becomes of a job whose driver runs out of heap. */
+/** What becomes of a job whose driver runs out of heap, or whose orders throw. */
 class DriverFailureTest {
     private static final long LIMIT_MILLIS = 60_000;
 
@@ -42,6 +42,26 @@ class DriverFailureTest {
         assertThat(others).allMatch(client -> client.result().status() == Status.COMPLETE);
         assertThat(cluster.nodes.stream().mapToInt(node -> node.drives).sum() - others.size())
                 .isBetween(2, 5);
+    }
+
+    @Test
+    void anOrderThatThrowsIsTriedAgainAndTheOrdersBesideItAreObeyed() {
+        Simulation cluster = Simulation.settled(1);
+        cluster.nodes.getFirst().failingDrives = 1;
+        cluster.nodes.getFirst().failingStarts = 1;
+        List<SimulatedClient> clients =
+                Stream.generate(() -> submit(cluster)).limit(5).toList();
+        cluster.finish(LIMIT_MILLIS);
+        assertThat(clients).allMatch(client -> client.result().status() == Status.COMPLETE);
+    }
+
+    @Test
+    void anAttemptThatNeverStartsFailsItsJobWithTheCause() {
+        Simulation cluster = Simulation.settled(1);
+        cluster.nodes.getFirst().failingStarts = Integer.MAX_VALUE;
+        SimulatedClient client = submit(cluster);
+        cluster.finish(LIMIT_MILLIS);
+        assertThat(((Result.Unanswered) client.result()).error()).contains("StackOverflowError");
     }
 
     private static SimulatedClient submit(Simulation cluster) {

@@ -17,6 +17,7 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 
@@ -33,6 +34,9 @@ final class SimulatedEngine implements Engine {
     @Override
     public Driver drive(JobSpec job, Duration age, TaskRequests requests) {
         life.node().drives++;
+        if (life.node().failingDrives-- > 0) {
+            throw new OutOfMemoryError("unable to create native thread");
+        }
         if (life.node().tooLarge.contains(job.model())) {
             return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
         }
@@ -60,6 +64,9 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
+        if (life.node().failingStarts-- > 0) {
+            throw new StackOverflowError();
+        }
         SimulatedAttempt started = new SimulatedAttempt(simulation, life, attempt, checkpoints);
         simulation.attempts.add(started);
         return started;

@@ -27,6 +27,11 @@ final class SimulatedNode {
     final Set<String> tooLarge = new HashSet<>();
 
     int drives;
+
+    /** How many more orders to drive a job, and to start an attempt, throw. */
+    int failingDrives;
+
+    int failingStarts;
     private final Simulation simulation;
     private final int threads;
     private Life life;

@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.reachline.cli.checking.RequestThreads;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
 import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.JobSelection;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.report.Json;
 import org.reachline.web.ClusterClient;
@@ -27,8 +29,11 @@ final class CancelCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(arity = "1..*", paramLabel = "ID", description = "A job's id, as submit printed it.")
-    private List<String> jobs;
+    @Parameters(arity = "0..*", paramLabel = "ID", description = "A job's id, as submit printed it.")
+    private List<String> ids = new ArrayList<>();
+
+    @Mixin
+    private JobSelection selection;
 
     @Option(names = "--json", description = "Print each job's final result as JSON.")
     private boolean json;
@@ -41,6 +46,7 @@ final class CancelCommand implements Callable<Integer> {
         int exitCode = ExitCode.CLEAN;
         ExecutorService threads = RequestThreads.create();
         try (ClusterClient client = connection.open()) {
+            List<String> jobs = selection.resolve(ids, client);
             List<CompletableFuture<Result>> replies = jobs.stream()
                     .map(job -> CompletableFuture.supplyAsync(() -> client.cancel(job), threads))
                     .toList();

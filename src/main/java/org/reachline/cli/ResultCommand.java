@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,7 @@ import java.util.function.Function;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.Reporting;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
@@ -22,8 +24,11 @@ final class ResultCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(arity = "1..*", paramLabel = "ID", description = "A job's id, as submit printed it.")
-    private List<String> jobs;
+    @Parameters(arity = "0..*", paramLabel = "ID", description = "A job's id, as submit printed it.")
+    private List<String> ids = new ArrayList<>();
+
+    @Mixin
+    private JobSelection selection;
 
     @Option(names = "--wait", description = "Wait until the jobs have ended.")
     private boolean wait;
@@ -38,6 +43,7 @@ final class ResultCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (ClusterClient client = connection.open();
                 JobWatcher watcher = new JobWatcher(client)) {
+            List<String> jobs = selection.resolve(ids, client);
             Function<String, Ticket> ask =
                     job -> wait ? watcher.await(CompletableFuture.completedFuture(job)) : watcher.peek(job);
             return reporting.report(

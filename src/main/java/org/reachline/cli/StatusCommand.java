@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.JobSelection;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.report.Json;
@@ -34,6 +35,9 @@ final class StatusCommand implements Callable<Integer> {
     private int jobLimit = 20;
 
     @Mixin
+    private JobSelection selection;
+
+    @Mixin
     private Connection connection;
 
     record Overview(@JsonUnwrapped ClusterStatus status, List<JobSummary> jobs) {}
@@ -43,7 +47,7 @@ final class StatusCommand implements Callable<Integer> {
         checkArgument(jobLimit >= 0, "--jobs must be 0 or more");
         try (ClusterClient client = connection.open()) {
             ClusterStatus status = client.status();
-            List<JobSummary> jobs = client.jobs(jobLimit);
+            List<JobSummary> jobs = client.jobs(selection.query(jobLimit));
             spec.commandLine()
                     .getOut()
                     .println(json ? Json.write(new Overview(status, jobs)) : StatusReport.of(status, jobs));

@@ -1,7 +1,6 @@
 package org.reachline.cluster;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Result;
 
@@ -19,13 +18,17 @@ public interface JobService {
     CompletableFuture<String> submit(Submission submission);
 
     /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. */
-    CompletableFuture<Result> result(String job, Duration wait);
+    CompletableFuture<EncodedResult> encodedResult(String job, Duration wait);
+
+    default CompletableFuture<Result> result(String job, Duration wait) {
+        return encodedResult(job, wait).thenApply(EncodedResult::decode);
+    }
 
     /** Ends a job, unless it has ended, and completes with its final result. */
-    CompletableFuture<Result> cancel(String job);
+    CompletableFuture<EncodedResult> cancel(String job);
 
-    /** Lists the newest jobs, newest first. */
-    CompletableFuture<List<JobSummary>> jobs(int limit);
+    /** Lists jobs. A page holds about a megabyte at most, so it may end before the query's limit. */
+    CompletableFuture<JobPage> jobs(JobQuery query);
 
     /** Returns a job as it was submitted. */
     CompletableFuture<Submission> submission(String job);

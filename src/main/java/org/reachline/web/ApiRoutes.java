@@ -1,12 +1,9 @@
 package org.reachline.web;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.javalin.config.RoutesConfig;
-import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
@@ -16,92 +13,95 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
 import org.reachline.cluster.JobService;
-import org.reachline.cluster.RefusedException;
-import org.reachline.cluster.Submission;
-import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
-import org.reachline.cluster.UnknownJobException;
-import org.reachline.concurrent.Completions;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
 import org.reachline.report.Timeline;
 import org.reachline.report.VerdictText;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Maps each request of the API to the job service, and each failure to a status. Thread-safe. */
+/** Maps each request of the API to the job service. Thread-safe. */
 final class ApiRoutes {
     static final String ROOT = "/api/v1";
+    static final String ALIVE = ROOT + "/alive";
 
-    private static final Logger LOG = LoggerFactory.getLogger(ApiRoutes.class);
+    private static final String JOB = ROOT + "/jobs/{job}";
     private static final int LONGEST_WAIT_SECONDS = 60;
-    private static final int DEFAULT_JOBS = 500;
-    private static final int MOST_JOBS = 5_000;
+    private static final Duration LONGEST_WAIT_FOR_TIMELINE = Duration.ofSeconds(10);
+
+    private interface Route {
+        void serve(Context context, QueryParameters parameters) throws IOException;
+    }
 
     private final JobService jobs;
-    private final Semaphore uploadBytes = new Semaphore(2 * JobRequest.LIMIT_BYTES);
-    private final Semaphore timelines = new Semaphore(2);
+    private final Uploads uploads = new Uploads();
+    /** A timeline holds a whole result and a model on the heap. */
+    private final Semaphore timelines = new Semaphore(1, true);
 
     ApiRoutes(JobService jobs) {
         this.jobs = jobs;
     }
 
     void addTo(RoutesConfig routes) {
-        routes.post(ROOT + "/jobs", context -> reply(context.status(HttpStatus.CREATED), submit(context)));
+        routes.post(ROOT + "/jobs", taking(List.of(), this::submit));
+        routes.get(ROOT + "/jobs", taking(JobQueries.PARAMETERS, this::list));
+        routes.get(JOB, taking(List.of("wait"), this::result));
+        routes.post(JOB + "/cancel", taking(List.of(), this::cancel));
+        routes.get(JOB + "/sources", taking(List.of(), (context, _) -> Replies.send(context, sources(context))));
+        routes.get(JOB + "/timeline", taking(List.of("counterexample"), this::timeline));
         routes.get(
-                ROOT + "/jobs",
-                context -> reply(
-                        context,
-                        new Replies.Jobs(jobs.jobs(number(context, "limit", DEFAULT_JOBS, MOST_JOBS))
-                                .join())));
-        routes.get(ROOT + "/jobs/{job}", context -> {
-            Duration wait = Duration.ofSeconds(number(context, "wait", 0, LONGEST_WAIT_SECONDS));
-            reply(context, jobs.result(job(context), wait).join());
-        });
-        routes.post(
-                ROOT + "/jobs/{job}/cancel",
-                context -> reply(context, jobs.cancel(job(context)).join()));
-        routes.get(ROOT + "/jobs/{job}/sources", context -> reply(context, sources(context)));
-        routes.get(ROOT + "/jobs/{job}/timeline", context -> reply(context, timeline(context)));
-        routes.get(ROOT + "/status", context -> reply(context, jobs.status().join()));
-        routes.get(
-                "/metrics",
-                context -> context.contentType("text/plain; version=0.0.4; charset=utf-8")
-                        .result(jobs.metrics().join()));
-        routes.exception(HttpResponseException.class, ApiRoutes::fail);
-        routes.exception(Exception.class, ApiRoutes::fail);
+                ROOT + "/status",
+                taking(
+                        List.of(),
+                        (context, _) -> Replies.send(context, jobs.status().join())));
+        routes.get(ALIVE, taking(List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT)));
+        routes.get("/metrics", taking(List.of(), this::metrics));
+        routes.exception(HttpResponseException.class, ApiErrors::reply);
+        routes.exception(Exception.class, ApiErrors::reply);
     }
 
-    private Replies.Accepted submit(Context context) throws IOException {
-        long declaredBytes = context.req().getContentLengthLong();
-        if (declaredBytes > JobRequest.LIMIT_BYTES) {
-            throw new ContentTooLargeResponse(JobRequest.TOO_LARGE);
+    private static Handler taking(List<String> parameters, Route route) {
+        return context -> route.serve(context, new QueryParameters(context.queryParamMap(), parameters));
+    }
+
+    private void submit(Context context, QueryParameters none) throws IOException {
+        String job = uploads.receive(
+                context,
+                body -> jobs.submit(Json.readStrictly(body, JobRequest.class).resolve())
+                        .join());
+        Replies.send(context.status(HttpStatus.CREATED), new Replies.Accepted(job));
+    }
+
+    private void list(Context context, QueryParameters parameters) throws IOException {
+        Replies.sendJobs(context, jobs, JobQueries.read(parameters));
+    }
+
+    private void result(Context context, QueryParameters parameters) throws IOException {
+        Duration wait = Duration.ofSeconds(parameters.number("wait", 0, LONGEST_WAIT_SECONDS));
+        Replies.sendResult(context, jobs.encodedResult(job(context), wait).join());
+    }
+
+    private void cancel(Context context, QueryParameters none) throws IOException {
+        Replies.sendResult(context, jobs.cancel(job(context)).join());
+    }
+
+    private void metrics(Context context, QueryParameters none) {
+        context.contentType("text/plain; version=0.0.4; charset=utf-8")
+                .result(jobs.metrics().join());
+    }
+
+    private void timeline(Context context, QueryParameters parameters) {
+        int index = parameters.number("counterexample", 0, Integer.MAX_VALUE);
+        if (!Uninterruptibles.tryAcquireUninterruptibly(timelines, LONGEST_WAIT_FOR_TIMELINE)) {
+            throw new UnavailableException("this node is busy with other timelines");
         }
-        int bytes = declaredBytes < 0 ? JobRequest.LIMIT_BYTES : (int) declaredBytes;
-        admit(uploadBytes, bytes);
         try {
-            byte[] body = context.bodyInputStream().readNBytes(bytes + 1);
-            if (body.length > bytes) {
-                throw new ContentTooLargeResponse(JobRequest.TOO_LARGE);
+            List<Counterexample> found = VerdictText.counterexamples(
+                    jobs.result(job(context), Duration.ZERO).join());
+            if (index >= found.size()) {
+                throw new NotFoundResponse("the job has no such counterexample");
             }
-            Submission submission = Json.read(body, JobRequest.class).resolve();
-            return new Replies.Accepted(jobs.submit(submission).join());
-        } finally {
-            uploadBytes.release(bytes);
-        }
-    }
-
-    private Timeline timeline(Context context) {
-        List<Counterexample> found = VerdictText.counterexamples(
-                jobs.result(job(context), Duration.ZERO).join());
-        int index = number(context, "counterexample", 0, Integer.MAX_VALUE);
-        if (index >= found.size()) {
-            throw new NotFoundResponse("the job has no such counterexample");
-        }
-        admit(timelines, 1);
-        try {
-            return Timeline.of(ModelReader.read(sources(context)), found.get(index));
+            Replies.send(context, Timeline.of(ModelReader.read(sources(context)), found.get(index)));
         } finally {
             timelines.release();
         }
@@ -111,43 +111,7 @@ final class ApiRoutes {
         return jobs.submission(job(context)).join().sources();
     }
 
-    private static void admit(Semaphore room, int permits) {
-        if (!Uninterruptibles.tryAcquireUninterruptibly(room, permits, Duration.ofSeconds(1))) {
-            throw new UnavailableException("this node is busy with other requests");
-        }
-    }
-
     private static String job(Context context) {
         return context.pathParam("job");
-    }
-
-    private static int number(Context context, String name, int absent, int most) {
-        String text = context.queryParam(name);
-        Integer value = text == null ? Integer.valueOf(absent) : Ints.tryParse(text);
-        if (value == null || value < 0) {
-            throw new IllegalArgumentException(name + " must be a whole number, 0 or more");
-        }
-        return Math.min(value, most);
-    }
-
-    private static void reply(Context context, Object value) {
-        context.contentType("application/json").result((Json.write(value) + "\n").getBytes(UTF_8));
-    }
-
-    private static void fail(Exception failure, Context context) {
-        Throwable cause = Completions.unwrap(failure);
-        int status = switch (cause) {
-            case HttpResponseException response -> response.getStatus();
-            case IllegalArgumentException _ -> HttpStatus.BAD_REQUEST.getCode();
-            case UnknownJobException _ -> HttpStatus.NOT_FOUND.getCode();
-            case TooLargeException _ -> HttpStatus.CONTENT_TOO_LARGE.getCode();
-            case RefusedException _ -> HttpStatus.TOO_MANY_REQUESTS.getCode();
-            case UnavailableException _, IOException _ -> HttpStatus.SERVICE_UNAVAILABLE.getCode();
-            default -> {
-                LOG.error("A request failed", cause);
-                yield HttpStatus.INTERNAL_SERVER_ERROR.getCode();
-            }
-        };
-        reply(context.status(status), new Replies.Problem(String.valueOf(cause.getMessage())));
     }
 }

@@ -18,12 +18,14 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.reachline.cluster.JobService;
 import org.reachline.transport.Credentials;
 
-/** Serves the API, the metrics and the web page, all behind the cluster's secret. Each request has a virtual thread. */
+/** Serves the API, the metrics and the web page, all behind the cluster's secret. Each request has a thread. */
 public final class ApiServer implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 4_096;
+    private static final int SERVER_THREADS = 4;
     private static final int ACCEPT_QUEUE = 512;
 
     private final Javalin server;
@@ -37,7 +39,7 @@ public final class ApiServer implements AutoCloseable {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
             config.startup.startupWatcherEnabled = false;
-            config.concurrency.useVirtualThreads = true;
+            config.jetty.threadPool = threads();
             config.http.compressionStrategy = CompressionStrategy.NONE;
             config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
             config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
@@ -62,6 +64,14 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         server.stop();
+    }
+
+    /** Virtual threads are not preempted: on one core, a large reply would hold up every other request. */
+    private static QueuedThreadPool threads() {
+        QueuedThreadPool threads = new QueuedThreadPool(MAX_CONNECTIONS + SERVER_THREADS, SERVER_THREADS);
+        threads.setName("http");
+        threads.setDaemon(true);
+        return threads;
     }
 
     /** Beyond loopback the port speaks TLS. It still takes plain requests, so that the gate can admit local ones. */

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
@@ -74,10 +77,17 @@ public final class ClusterClient implements AutoCloseable {
         return onJob(job, "/sources", null, Duration.ZERO, Sources.class);
     }
 
-    /** Lists the newest jobs, newest first. */
-    public List<JobSummary> jobs(int limit) {
-        return read(members.send(ApiRoutes.ROOT + "/jobs?limit=" + limit, null, Duration.ZERO), Replies.Jobs.class)
-                .jobs();
+    /** Lists jobs, newest first, in as many requests as the query's limit takes. */
+    public List<JobSummary> jobs(JobQuery query) {
+        List<JobSummary> jobs = new ArrayList<>();
+        for (JobQuery rest = query; rest != null; ) {
+            JobPage page = read(
+                    members.send(ApiRoutes.ROOT + "/jobs?" + JobQueries.write(rest), null, Duration.ZERO),
+                    JobPage.class);
+            jobs.addAll(page.jobs());
+            rest = rest.rest(page).orElse(null);
+        }
+        return jobs;
     }
 
     public ClusterStatus status() {

@@ -1,7 +1,5 @@
 package org.reachline.web;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -16,8 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
@@ -29,7 +25,8 @@ import org.reachline.transport.Peer;
  * A member that is dead, silent or cut off from the leader is passed over. Thread-safe.
  */
 final class Failover implements AutoCloseable {
-    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
+
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final int UNAVAILABLE = 503;
@@ -45,7 +42,6 @@ final class Failover implements AutoCloseable {
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(FIRST_TIMEOUT)
                 .sslContext(cluster.credentials().clientContext())
                 .build();
     }
@@ -78,7 +74,7 @@ final class Failover implements AutoCloseable {
                 Peer member = members.get(index);
                 try {
                     Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts[index], MOST_DOUBLINGS));
-                    HttpResponse<byte[]> response = sendTo(member, path, body, wait.plus(timeout));
+                    HttpResponse<byte[]> response = sendTo(member, path, body, wait, timeout);
                     preferred = index;
                     patience.served();
                     return response;
@@ -105,27 +101,19 @@ final class Failover implements AutoCloseable {
         http.shutdownNow();
     }
 
-    private HttpResponse<byte[]> sendTo(Peer member, String path, byte @Nullable [] body, Duration timeout)
+    private HttpResponse<byte[]> sendTo(
+            Peer member, String path, byte @Nullable [] body, Duration wait, Duration timeout)
             throws IOException, TimeoutException {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret());
         if (body != null) {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
-        // The client's own timeout would not cover a member that pauses in the middle of its reply.
-        CompletableFuture<HttpResponse<byte[]>> exchange =
-                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-        try {
-            HttpResponse<byte[]> response = requireNonNull(Uninterruptibles.getUninterruptibly(exchange, timeout));
-            if (response.statusCode() == UNAVAILABLE) {
-                patience.heard();
-                throw new IOException(Replies.Problem.in(response));
-            }
-            return response;
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } finally {
-            exchange.cancel(true);
+        HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
+        if (response.statusCode() == UNAVAILABLE) {
+            patience.heard();
+            throw new IOException(Replies.Problem.in(response));
         }
+        return response;
     }
 }

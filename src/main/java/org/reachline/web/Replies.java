@@ -1,18 +1,62 @@
 package org.reachline.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.http.HttpResponse;
-import java.util.List;
 import java.util.Objects;
+import org.reachline.cluster.EncodedResult;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
 import org.reachline.report.Json;
 
-/** The small JSON objects that the API answers with. */
+/** The JSON that the API answers with. Results and lists are written as they are sent, since they may be large. */
 final class Replies {
+    private static final String JSON = "application/json";
+
     private Replies() {}
 
     record Accepted(String job) {}
 
-    record Jobs(List<JobSummary> jobs) {}
+    static void send(Context context, Object value) {
+        context.contentType(JSON).result((Json.write(value) + "\n").getBytes(UTF_8));
+    }
+
+    static void sendResult(Context context, EncodedResult result) throws IOException {
+        OutputStream body = context.contentType(JSON).res().getOutputStream();
+        try (InputStream encoded = result.open()) {
+            Json.transcode(encoded, body);
+        }
+        body.write('\n');
+    }
+
+    /** Sends one {@link JobPage} that is joined from as many of the service's as the query's limit takes. */
+    static void sendJobs(Context context, JobService jobs, JobQuery query) throws IOException {
+        OutputStream body = context.contentType(JSON).res().getOutputStream();
+        try (JsonGenerator json = Json.generator(body)) {
+            json.writeStartObject();
+            json.writeArrayFieldStart("jobs");
+            Long next = null;
+            for (JobQuery rest = query; rest != null; ) {
+                JobPage page = jobs.jobs(rest).join();
+                for (JobSummary job : page.jobs()) {
+                    json.writeObject(job);
+                }
+                next = page.next();
+                rest = rest.rest(page).orElse(null);
+            }
+            json.writeEndArray();
+            json.writeObjectField("next", next);
+            json.writeEndObject();
+        }
+        body.write('\n');
+    }
 
     record Problem(String error) {
         /** Returns the cause that a failed request was given. A proxy or another server may not have sent one. */

@@ -8,21 +8,34 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.TooLargeException;
+import org.reachline.language.ModelReader;
+import org.reachline.report.Json;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+import org.reachline.testing.Models;
 import org.reachline.transport.Credentials;
 
 class ApiServerTest {
@@ -99,6 +112,101 @@ class ApiServerTest {
         assertThat(jobs.submissions).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "no_reuse": true                            | unknown field no_reuse; the fields there are
+            "options": {"no_reuse": true}               | unknown field options.no_reuse; the fields there are
+            "options": {"reuse": true, "reuse": false}  | Duplicate field 'reuse'
+            "options": {"reuse": "never"}               | options.reuse must be true or false
+            "options": {"spread": 1.5}                  | options.spread must be a whole number
+            "options": {"spread": 99999999999}          | options.spread is out of range
+            "options": []                               | options must be one object
+            "key": {}                                   | key must be a string
+            "key": NaN                                  | malformed JSON at line 1
+            "sources": {"main": "m"}                    | sources lacks a required value
+            "sources": {"files": {"m": "?"}}            | sources.files.m must be a string in Base64
+            """)
+    void aFieldThatCannotBeHonouredIsNamed(String field, String cause) throws Exception {
+        HttpResponse<String> response =
+                submit(BodyPublishers.ofString("{" + field + (field.contains("sources") ? "" : ", " + SOURCES) + "}"));
+
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).contains(cause).doesNotContain("java", "org.", "`");
+        assertThat(jobs.submissions).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/jobs?user=ada, unknown parameter user",
+        "/jobs?limit=1&limit=2, exactly one value",
+        "/jobs?status=done, unknown status done",
+        "/jobs?since=yesterday, since must be a time",
+        "/jobs/j?timeout=5, this request takes wait",
+        "/status?x, this request takes none"
+    })
+    void aParameterThatCannotBeHonouredIsNamed(String path, String cause) throws Exception {
+        HttpResponse<String> response = get("/api/v1" + path);
+
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).contains(cause);
+    }
+
+    @Test
+    void slowUploadsLeaveRoomForOthers() throws Exception {
+        List<Socket> slow = new ArrayList<>();
+        try {
+            for (int count = 0; count < 8; count++) {
+                Socket socket = new Socket(ANY_PORT.getAddress(), server.port());
+                slow.add(socket);
+                String head =
+                        "POST /api/v1/jobs HTTP/1.1\r\nHost: h\r\nAuthorization: %s\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n";
+                socket.getOutputStream().write(head.replace("%s", BEARER).getBytes(UTF_8));
+                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                        .isEqualTo("HTTP/1.1 100");
+                socket.getOutputStream().write("1\r\n{\r\n".getBytes(UTF_8));
+            }
+
+            assertThat(submit(BodyPublishers.ofString("{" + SOURCES + "}")).statusCode())
+                    .isEqualTo(201);
+        } finally {
+            for (Socket socket : slow) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void aResultThatIsPassedOnUndecodedIsTheJsonOfALocalCheck(@TempDir Path data) throws Exception {
+        try (LocalChecker checker = new LocalChecker(data, 1, 1 << 28)) {
+            Result result = checker.check(
+                            "m", () -> ModelReader.parse(Models.sources(Models.PUSHER)), CheckOptions.DEFAULT)
+                    .result()
+                    .join();
+            jobs.results.put("j", result);
+
+            assertThat(get("/api/v1/jobs/j").body()).isEqualTo(Json.write(result) + "\n");
+        }
+    }
+
+    @Test
+    void aListThatFailsHalfWayDoesNotLookWhole() {
+        for (int job = 0; job < 9; job++) {
+            jobs.results.put(
+                    "j" + job, new Result.Pending("m".repeat(100_000), "j" + job, Status.QUEUED, Progress.NONE));
+        }
+        jobs.pagesLeft = 2;
+
+        assertThatThrownBy(() -> get("/api/v1/jobs")).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aKeyOfAnotherJobIsNotTakenForOverload() throws Exception {
+        jobs.acknowledge = _ -> CompletableFuture.failedFuture(new ConflictException("another job"));
+
+        assertThat(submit(BodyPublishers.ofString("{" + SOURCES + "}")).statusCode())
+                .isEqualTo(409);
+    }
+
     @Test
     void aBodyOfUndeclaredLengthIsCutOffAtTheLimit() throws Exception {
         byte[] body = new byte[JobRequest.LIMIT_BYTES + 1];
@@ -137,6 +245,10 @@ class ApiServerTest {
 
     private HttpResponse<String> submit(HttpRequest.BodyPublisher body) throws Exception {
         return send(request("/api/v1/jobs").header("Authorization", BEARER).POST(body));
+    }
+
+    private HttpResponse<String> get(String path) throws Exception {
+        return send(request(path).header("Authorization", BEARER));
     }
 
     private HttpRequest.Builder request(String path) {

@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
@@ -68,7 +72,9 @@ class ClusterClientTest {
             assertThat(client.result(job, Duration.ZERO).status()).isEqualTo(Status.QUEUED);
             assertThat(client.sources(job)).isEqualTo(SUBMISSION.sources());
             assertThat(client.cancel(job).status()).isEqualTo(Status.CANCELLED);
-            assertThat(client.jobs(5)).singleElement().matches(summary -> summary.status() == Status.CANCELLED);
+            assertThat(client.jobs(JobQuery.newest(5)))
+                    .singleElement()
+                    .matches(summary -> summary.status() == Status.CANCELLED);
             assertThat(client.status().nodes().getFirst().peer()).isEqualTo(FakeJobs.NODE);
             assertThatThrownBy(() -> client.cancel("other")).isInstanceOf(UnknownJobException.class);
             assertThatThrownBy(() -> client.cancel("../status")).isInstanceOf(UnknownJobException.class);
@@ -101,6 +107,34 @@ class ClusterClientTest {
             assertThatThrownBy(client::status)
                     .isInstanceOf(UnavailableException.class)
                     .hasMessageContaining("cannot connect");
+        }
+    }
+
+    @Test
+    void waitsForAReplyThatTakesLongOnAMemberThatIsAlive() throws IOException {
+        List<FakeJobs> members = List.of(new FakeJobs(), new FakeJobs(), new FakeJobs());
+        members.forEach(member -> member.acknowledge =
+                key -> new CompletableFuture<String>().completeOnTimeout(key, 4, TimeUnit.SECONDS));
+        try (ClusterClient client = client(
+                CREDENTIALS, System::nanoTime, serve(members.get(0)), serve(members.get(1)), serve(members.get(2)))) {
+            assertThat(client.submit(SUBMISSION)).isEqualTo("key");
+        }
+    }
+
+    @Test
+    void selectsJobsAcrossPages() throws IOException {
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(new FakeJobs()))) {
+            for (int job = 0; job < 9; job++) {
+                String owner = job == 4 ? "a" : "a&b +";
+                client.submit(new Submission("j" + job, owner, "m", SUBMISSION.sources(), CheckOptions.DEFAULT));
+            }
+            client.cancel("j1");
+
+            assertThat(client.jobs(new JobQuery("a&b +", Set.of(Status.QUEUED, Status.FAILED), 0L, 1L, null, 5)))
+                    .extracting(JobSummary::job)
+                    .containsExactly("j0", "j2", "j3", "j5", "j6");
+            assertThat(client.jobs(new JobQuery(null, Set.of(), 1L, null, null, 5)))
+                    .isEmpty();
         }
     }
 

@@ -1,19 +1,24 @@
 package org.reachline.web;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.EncodedResult;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 
@@ -21,8 +26,12 @@ import org.reachline.transport.Peer;
 final class FakeJobs implements JobService {
     static final Peer NODE = new Peer("<i>node</i>", "127.0.0.1", 7000, "rack");
 
+    private static final int PAGE_JOBS = 2;
+
     final Map<String, Submission> submissions = new ConcurrentHashMap<>();
     final Map<String, Result> results = new ConcurrentHashMap<>();
+    int pagesLeft = Integer.MAX_VALUE;
+
     /** Decides the reply to a submission that has already been recorded. */
     volatile Function<String, CompletableFuture<String>> acknowledge = CompletableFuture::completedFuture;
 
@@ -36,32 +45,42 @@ final class FakeJobs implements JobService {
     }
 
     @Override
-    public CompletableFuture<Result> result(String job, Duration wait) {
+    public CompletableFuture<EncodedResult> encodedResult(String job, Duration wait) {
         return results.containsKey(job)
-                ? CompletableFuture.completedFuture(results.get(job))
+                ? CompletableFuture.completedFuture(Packed.ofValue(results.get(job))::open)
                 : CompletableFuture.failedFuture(new UnknownJobException(job));
     }
 
     @Override
-    public CompletableFuture<Result> cancel(String job) {
+    public CompletableFuture<EncodedResult> cancel(String job) {
         results.computeIfPresent(job, (_, pending) -> Result.Unanswered.cancelled(pending.model(), job));
-        return result(job, Duration.ZERO);
+        return encodedResult(job, Duration.ZERO);
     }
 
     @Override
-    public CompletableFuture<List<JobSummary>> jobs(int limit) {
-        return CompletableFuture.completedFuture(new TreeMap<>(results)
-                .entrySet().stream()
-                        .map(job -> new JobSummary(
-                                job.getKey(),
-                                job.getValue().model(),
-                                "ada",
-                                job.getValue().status(),
-                                0,
-                                1500,
-                                Progress.NONE,
-                                verdicts(job.getValue())))
-                        .toList());
+    public CompletableFuture<JobPage> jobs(JobQuery query) {
+        if (pagesLeft-- == 0) {
+            return CompletableFuture.failedFuture(new UnavailableException("no leader"));
+        }
+        List<String> ids = results.keySet().stream().sorted().toList();
+        List<JobSummary> page = new ArrayList<>();
+        for (int index = 0; index < ids.size(); index++) {
+            JobSummary job = summary(ids.get(index));
+            long sequence = ids.size() - index;
+            if (query.admits(job.owner(), job.submittedMillis(), sequence) && query.admits(job.status())) {
+                if (page.size() == Math.min(query.limit(), PAGE_JOBS)) {
+                    return CompletableFuture.completedFuture(new JobPage(page, sequence + 1));
+                }
+                page.add(job);
+            }
+        }
+        return CompletableFuture.completedFuture(new JobPage(page, null));
+    }
+
+    private JobSummary summary(String job) {
+        Result result = results.get(job);
+        String owner = submissions.containsKey(job) ? submissions.get(job).owner() : "ada";
+        return new JobSummary(job, result.model(), owner, result.status(), 0, 1500, Progress.NONE, verdicts(result));
     }
 
     @Override

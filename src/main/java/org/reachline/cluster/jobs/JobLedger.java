@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.JobEnding;
@@ -81,7 +82,7 @@ public final class JobLedger {
             if (!job.files().equals(digests)
                     || !job.main().equals(spec.main())
                     || !job.options().equals(spec.options())) {
-                throw new RefusedException("this key was already used for a different job, " + job.id());
+                throw new ConflictException("this key was already used for a different job, " + job.id());
             }
             return known;
         }

@@ -1,7 +1,6 @@
 package org.reachline.cluster.leader;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -9,7 +8,8 @@ import org.reachline.catalog.Catalog;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
-import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.jobs.EndRecord;
@@ -89,8 +89,8 @@ public final class Desk {
         });
     }
 
-    public CompletableFuture<List<JobView>> jobs(int limit) {
-        return confirmed(() -> ledger.newest().limit(limit).map(this::view).toList());
+    public CompletableFuture<JobListing> jobs(JobQuery query) {
+        return confirmed(() -> JobListing.of(ledger.newest(), query, this::view));
     }
 
     public CompletableFuture<JobSpec> spec(String job) {
@@ -110,7 +110,7 @@ public final class Desk {
         int nodes = spread == 0 ? 0 : scheduler.nodes().size();
         if (spread > nodes) {
             throw scheduler.settled()
-                    ? new RefusedException("--spread " + spread + " needs that many nodes, and " + nodes + " are up")
+                    ? new ConflictException("--spread " + spread + " needs that many nodes, and " + nodes + " are up")
                     : new UnavailableException("the nodes are still joining a new leader");
         }
     }

@@ -20,6 +20,15 @@ public record JobView(
         Status status,
         Progress progress,
         @Nullable EndRecord end) {
+    private static final int FIXED_BYTES = 200;
+    private static final int MOST_BYTES_A_CHARACTER = 3;
+
+    long roughBytes() {
+        return FIXED_BYTES
+                + (long) MOST_BYTES_A_CHARACTER * (model.length() + owner.length())
+                + (end == null ? 0 : end.verdicts().size());
+    }
+
     public JobSummary summary() {
         List<JobSummary.Verdict> verdicts =
                 end == null ? List.of() : List.of(end.verdicts().unpack(JobSummary.Verdict[].class));

@@ -1,24 +1,26 @@
 package org.reachline.cluster.node;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.reachline.check.Result;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.EncodedResult;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobService;
-import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
-import org.reachline.cluster.leader.JobView;
+import org.reachline.cluster.leader.JobListing;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 import org.reachline.transport.Peer;
@@ -34,6 +36,9 @@ final class RemoteJobService implements JobService {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
     private static final int LONGEST_LABEL = 4_096;
+
+    /** The common pool may have one thread, on which a large answer would delay all the small ones. */
+    private static final Executor DECODERS = ThreadPools.queueing("answer-", 8);
 
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
@@ -52,24 +57,22 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<Result> result(String job, Duration wait) {
+    public CompletableFuture<EncodedResult> encodedResult(String job, Duration wait) {
         Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
-        return call(new Request.GetResult(job, now.toMillis()), now, Packed.class)
-                .thenApply(packed -> packed.unpack(Result.class))
-                .thenCompose(result -> result instanceof Result.Pending && !now.equals(wait)
-                        ? result(job, wait.minus(now))
-                        : CompletableFuture.completedFuture(result));
+        return call(new Request.GetResult(job, now.toMillis()), now, Request.GetResult.Answer.class)
+                .thenCompose(answer -> answer.ended() || now.equals(wait)
+                        ? CompletableFuture.<EncodedResult>completedFuture(answer.result()::open)
+                        : encodedResult(job, wait.minus(now)));
     }
 
     @Override
-    public CompletableFuture<Result> cancel(String job) {
-        return call(new Request.Cancel(job), Packed.class).thenApply(packed -> packed.unpack(Result.class));
+    public CompletableFuture<EncodedResult> cancel(String job) {
+        return call(new Request.Cancel(job), Packed.class).thenApply(packed -> packed::open);
     }
 
     @Override
-    public CompletableFuture<List<JobSummary>> jobs(int limit) {
-        return call(new Request.ListJobs(Math.max(0, limit)), JobView[].class)
-                .thenApply(views -> Arrays.stream(views).map(JobView::summary).toList());
+    public CompletableFuture<JobPage> jobs(JobQuery query) {
+        return call(new Request.ListJobs(query), JobListing.class).thenApply(JobListing::page);
     }
 
     @Override
@@ -124,6 +127,6 @@ final class RemoteJobService implements JobService {
                 .exceptionally(_ -> {
                     throw new UnavailableException("the leader " + to.get().name() + " does not answer");
                 })
-                .thenApplyAsync(bytes -> Cbor.read(bytes, Response.class).value(type));
+                .thenApplyAsync(bytes -> Cbor.read(bytes, Response.class).value(type), DECODERS);
     }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.Desk;
 import org.reachline.cluster.protocol.JobSpec;
@@ -51,9 +52,12 @@ final class RequestServer {
                         .desk()
                         .ended(job)
                         .completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS)
-                        .thenComposeAsync(_ -> atDesk(desk -> desk.result(job)), loop);
+                        .thenComposeAsync(
+                                ended -> atDesk(desk -> desk.result(job))
+                                        .thenApply(result -> new Request.GetResult.Answer(result, ended)),
+                                loop);
             case Request.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
-            case Request.ListJobs(int limit) -> atDesk(desk -> desk.jobs(limit));
+            case Request.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
             case Request.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
             case Request.GetStatus _ -> atDesk(Desk::status);
             case Request.GetMetrics _ ->

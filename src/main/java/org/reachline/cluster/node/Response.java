@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import java.util.Objects;
 import org.reachline.check.Failures;
+import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -12,6 +13,7 @@ record Response(Kind kind, byte[] body) {
     enum Kind {
         VALUE,
         REFUSED,
+        CONFLICT,
         UNKNOWN_JOB,
         UNAVAILABLE
     }
@@ -22,6 +24,8 @@ record Response(Kind kind, byte[] body) {
 
     static Response ofFailure(Throwable failure) {
         return switch (Failures.cause(failure)) {
+            case ConflictException conflict ->
+                new Response(Kind.CONFLICT, Cbor.write(String.valueOf(conflict.getMessage())));
             case RefusedException refused ->
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
             case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(unknown.job()));
@@ -38,6 +42,7 @@ record Response(Kind kind, byte[] body) {
         return switch (kind) {
             case VALUE -> Cbor.read(body, type);
             case REFUSED -> throw new RefusedException(Cbor.read(body, String.class));
+            case CONFLICT -> throw new ConflictException(Cbor.read(body, String.class));
             case UNKNOWN_JOB -> throw new UnknownJobException(Cbor.read(body, String.class));
             case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));
         };

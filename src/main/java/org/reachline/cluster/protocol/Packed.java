@@ -1,6 +1,10 @@
 package org.reachline.cluster.protocol;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import org.reachline.store.Cbor;
 
 /** Compressed bytes that the leader stores and passes on without opening them. */
@@ -15,6 +19,11 @@ public record Packed(byte[] bytes) {
 
     public byte[] unpack() {
         return Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes)));
+    }
+
+    /** Unpacks as it is read. */
+    public InputStream open() throws IOException {
+        return new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes));
     }
 
     public <T> T unpack(Class<T> type) {

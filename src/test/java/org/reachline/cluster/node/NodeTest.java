@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -29,9 +30,10 @@ import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobService;
-import org.reachline.cluster.JobSummary;
-import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
@@ -97,15 +99,15 @@ class NodeTest {
         assertThat(NodeTest.<String>call(1, jobs -> jobs.submit(submission))).isEqualTo(job);
         assertThat(NodeTest.<Submission>call(2, jobs -> jobs.submission(job))).isEqualTo(submission);
         Result result = complete(job);
-        assertThat(NodeTest.<Result>call(1, jobs -> jobs.cancel(job))).isEqualTo(result);
-        assertThat(NodeTest.<List<JobSummary>>call(2, jobs -> jobs.jobs(1_000)))
+        assertThat(call(1, jobs -> jobs.cancel(job)).decode()).isEqualTo(result);
+        assertThat(call(2, jobs -> jobs.jobs(JobQuery.newest(1_000))).jobs())
                 .filteredOn(summary -> summary.owner().equals("bob"))
                 .singleElement()
                 .matches(summary -> summary.status() == Status.COMPLETE
                         && !summary.verdicts().isEmpty());
         assertThat(call(0, JobService::metrics)).contains("reachline_nodes 3.0", "reachline_jobs_submitted_total");
         Submission other = new Submission("key", "bob", "pusher", Models.sources("other"), CheckOptions.DEFAULT);
-        assertThatThrownBy(() -> call(0, jobs -> jobs.submit(other))).hasCauseInstanceOf(RefusedException.class);
+        assertThatThrownBy(() -> call(0, jobs -> jobs.submit(other))).hasCauseInstanceOf(ConflictException.class);
     }
 
     @Test
@@ -143,6 +145,25 @@ class NodeTest {
                 .isInstanceOfSatisfying(
                         Result.Unanswered.class,
                         failed -> assertThat(failed.error()).contains("states"));
+    }
+
+    @Test
+    void aLongListLeavesTheLeaderInSmallPagesThatMissNoJob() {
+        String owner = "\u20ac".repeat(4_000);
+        List<String> submitted = IntStream.range(0, 100)
+                .mapToObj(key -> new Submission("k" + key, owner, owner, Models.sources(""), CheckOptions.DEFAULT))
+                .map(submission -> NodeTest.<String>call(0, jobs -> jobs.submit(submission)))
+                .toList();
+
+        List<String> listed = new ArrayList<>();
+        for (JobQuery rest = new JobQuery(owner, Set.of(), null, null, null, 5_000); rest != null; ) {
+            JobQuery query = rest;
+            JobPage page = call(1, jobs -> jobs.jobs(query));
+            assertThat(page.jobs()).hasSizeBetween(1, 50);
+            page.jobs().forEach(job -> listed.add(job.job()));
+            rest = query.rest(page).orElse(null);
+        }
+        assertThat(listed).isEqualTo(submitted.reversed());
     }
 
     private static String submit(Sources sources, CheckOptions options) {

@@ -1,0 +1,51 @@
+package org.reachline.cluster.leader;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.jobs.LedgerEntry;
+
+/**
+ * A page of jobs with their large parts still packed. It is small enough for the leader's thread to send between two
+ * heartbeats, whatever the jobs are called.
+ */
+public record JobListing(List<JobView> views, @Nullable Long next) {
+    private static final int MOST_BYTES = 1 << 20;
+
+    static JobListing of(Stream<LedgerEntry> newest, JobQuery query, Function<LedgerEntry, JobView> viewer) {
+        List<JobView> views = new ArrayList<>();
+        long bytes = 0;
+        long lastSequence = Objects.requireNonNullElse(query.after(), Long.MAX_VALUE);
+        for (Iterator<LedgerEntry> entries = newest.iterator(); entries.hasNext(); ) {
+            LedgerEntry entry = entries.next();
+            if (!query.admits(
+                    entry.job().owner(),
+                    entry.job().submittedMillis(),
+                    entry.job().sequence())) {
+                continue;
+            }
+            JobView view = viewer.apply(entry);
+            if (query.admits(view.status())) {
+                if (views.size() == query.limit() || bytes >= MOST_BYTES) {
+                    return new JobListing(views, lastSequence);
+                }
+                views.add(view);
+                bytes += view.roughBytes();
+                lastSequence = entry.job().sequence();
+            }
+        }
+        return new JobListing(views, null);
+    }
+
+    /** Each job is unpacked when it is read. */
+    public JobPage page() {
+        return new JobPage(Lists.transform(views, JobView::summary), next);
+    }
+}

@@ -45,6 +45,14 @@ class PnmlTest {
                 <place id='b' initialMarking='2' invariant='&lt; inf'><capacity><value>0</value></capacity></place><arc source='b' target='t'/> | 3/2
                 <page id='x'><page id='y'><arc source='r' target='u'/></page><referencePlace id='r' ref='a'/><referenceTransition id='u' ref='t'/></page> | 5/4
                 <arc source='a' target='t'/><finalmarkings><place idref='a'/></finalmarkings><toolspecific><transition id='no'/></toolspecific> | 5/4
+                <arc source='a' target='t'><inscription><text>+2</text></inscription></arc> | 3/2
+                <arc source='a' target='t'></arc><place id='b'><toolspecific tool='e'><capacity>1</capacity></toolspecific></place><arc source='t' target='b'/> | 2/1
+                <arc source='a' target='t'><toolspecific tool='e'><inhibitor>false</inhibitor><color>#ff0000</color><weight>1</weight><bend x='1'/></toolspecific></arc> | 5/4
+                <arc source='a' target='t' type='read'><toolspecific tool='e'><kind>read</kind></toolspecific></arc> | 1/1
+                <transition id='u' priority='0'><toolspecific tool='WoPeD'><time>5</time></toolspecific><toolspecific tool='e'><delay>0</delay><color/></toolspecific></transition> | 1/2
+                <toolspecific tool='e'><size places='1'/><structure><unit id='u'><places>a</places></unit></structure></toolspecific> | 1/1
+                <arc source='a' target='t' weight='2'><hlinscription><structure><numberof><subterm><numberconstant value='2'/></subterm><subterm><useroperator declaration='dot'/></subterm></numberof></structure></hlinscription></arc> | 3/2
+                <place id='b'><type><structure><usersort declaration='dot'/></structure></type><hlinitialMarking><structure><numberof><subterm><numberconstant value='2'/></subterm><subterm><useroperator declaration='dot'/></subterm></numberof></structure></hlinitialMarking></place><arc source='b' target='t'/> | 3/2
                 """);
     }
 
@@ -56,7 +64,27 @@ class PnmlTest {
                 <place id='t'/> | repeated
                 <arc source='a' target='t'><type value='reset'/></arc> | reset arc
                 <arc source='t' target='a' type='inhibitor'/> | from a place to a transition
-                <arc source='a' target='t'><toolspecific><kind>inhibitor</kind></toolspecific></arc> | one tool's own data
+                <arc source='a' target='t'><toolspecific><kind>inhibitor</kind></toolspecific></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><informational>true</informational></toolspecific></arc> | read arc in tool data
+                <arc source='a' target='t' isInhibitor='true'></arc> | inhibitor arc in an attribute
+                <arc source='a' target='t' kind='reset'></arc> | special arc
+                <arc source='a' target='t'><toolspecific tool='e'><multiplicity>2</multiplicity></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t' color='Success'></arc> | token colours
+                <arc source='a' target='t' weight='3'><hlinscription><structure><numberof><subterm><numberconstant value='2'/></subterm><subterm><useroperator declaration='dot'/></subterm></numberof></structure></hlinscription></arc> | two different weights
+                <transition id='u' priority='1'/> | priorities
+                <transition id='u'><toolspecific tool='e'><property key='priority'>1</property></toolspecific></transition> | priorities
+                <transition id='u'><toolspecific tool='e'><property key='distributionType'>IMMEDIATE</property></toolspecific></transition> | immediate
+                <transition id='u' delay='3'/> | timed nets
+                <transition id='u'><toolspecific tool='e'><interval eft='1' lft='2'/></toolspecific></transition> | timed nets
+                <transition id='u'><toolspecific tool='e'><guard>x</guard></toolspecific></transition> | guard
+                <place id='b' maxTokens='3'/> | capacity in an attribute
+                <place id='b' tokens='3'/> | marking in an attribute
+                <place id='b' capacity='2'><toolspecific tool='e'><capacity>1</capacity></toolspecific></place> | capacity in tool data
+                <place id='b'><toolspecific tool='e'><token color='red'/></toolspecific></place> | token colours
+                <place id='b'><type><structure><usersort declaration='parts'/></structure></type></place> | coloured
+                <place id='b'><initialMarking>1</initialMarking><initialMarking>1</initialMarking></place> | repeated label
+                <place id='b'><initialMarking><text>1</text><text>1</text></initialMarking></place> | repeated label
+                <toolspecific tool='e'><arcs><inhibitorArc from='a' to='t'/></arcs></toolspecific> | inhibitor arc in tool data
                 <arc source='a' target='t' type='timed' inscription='[2,5]'/> | timed nets
                 <transition id='u'><delay/></transition> | timed nets
                 <place id='b' invariant='&lt;= 3'/> | age invariant
@@ -112,6 +140,21 @@ class PnmlTest {
         String missingDtd =
                 "<!DOCTYPE pnml SYSTEM '" + folder.resolve("absent.dtd").toUri() + "'>";
         assertThat(counts(Models.parse(missingDtd + SAMPLE))).isEqualTo("2/1");
+    }
+
+    @Test
+    void aDefaultInADtdIsRefusedAndOtherDeclarationsAreNot() {
+        assertThatThrownBy(() -> Models.parse("<!DOCTYPE pnml [<!ATTLIST arc type CDATA 'inhibitor'>]>" + SAMPLE))
+                .hasMessageContaining("default in a DTD");
+        assertThat(counts(Models.parse("<!DOCTYPE pnml [<!ATTLIST arc type CDATA #IMPLIED>]>" + SAMPLE)))
+                .isEqualTo("2/1");
+    }
+
+    @Test
+    void aMessageNeverHoldsHalfACharacter() {
+        assertThatThrownBy(() -> Models.parse("<pnml><net id=😀/></pnml>"))
+                .message()
+                .matches(StandardCharsets.UTF_8.newEncoder()::canEncode);
     }
 
     @Test

@@ -1,14 +1,18 @@
 package org.reachline.language.pnml;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.reachline.model.Location;
 
 /** An arc between two ids that are not yet resolved. */
 record ArcNode(String source, String target, Kind kind, int weight, Location location) {
     private static final Pattern ANY_AGE = Pattern.compile("\\[\\s*0\\s*,\\s*inf\\s*\\)");
-    private static final Pattern SPECIAL_KIND = Pattern.compile("(?i)(is)?(inhibit[a-z]*|reset|read|test)([-_ ]?arc)?");
+    private static final Set<String> ATTRIBUTES =
+            Set.of("id", "name", "source", "target", "type", "arctype", "inscription", "weight");
 
     enum Kind {
         ORDINARY,
@@ -17,9 +21,21 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
     }
 
     static ArcNode of(Element node, TokenCounts counts) {
-        Labels.requireOnly(node, "inscription", "type", "arctype", "weight");
+        Labels.requireOnly(node, "inscription", "type", "arctype", "weight", "hlinscription");
         Kind kind = kind(node);
         int weight = weight(node, counts);
+        List<Setting> settings = Setting.of(node, ATTRIBUTES);
+        Extension.READ_ARC.refuseUnless(node, settings, _ -> kind == Kind.READ);
+        Extension.INHIBITOR_ARC.refuseUnless(node, settings, _ -> kind == Kind.INHIBITOR);
+        Extension.WEIGHT.refuseUnless(node, settings, use -> use.value().matches(weight + "(\\.0*)?"));
+        Extension.refuse(
+                node,
+                settings,
+                Extension.OTHER_ARC,
+                Extension.COLOURS,
+                Extension.DELAY,
+                Extension.GUARD,
+                Extension.PRIORITY);
         if (kind == Kind.INHIBITOR && weight == 0) {
             throw node.error("inhibitor " + node + " has weight 0, which editors read in different ways");
         }
@@ -31,23 +47,13 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
                 .or(() -> node.label("arctype"))
                 .orElse("normal")
                 .toLowerCase(Locale.ROOT);
-        Kind kind = switch (type) {
+        return switch (type) {
             case "normal", "regular", "timed" -> Kind.ORDINARY;
             case "inhibitor", "inhibition", "tapninhibitor" -> Kind.INHIBITOR;
             case "read", "test" -> Kind.READ;
             default ->
                 throw node.error(node + " is a " + type + " arc; only ordinary, inhibitor and read arcs are supported");
         };
-        Optional<String> hidden = node.children().stream()
-                .filter(child -> kind == Kind.ORDINARY && child.name().equals("toolspecific"))
-                .flatMap(Element::words)
-                .filter(SPECIAL_KIND.asMatchPredicate())
-                .findFirst();
-        if (hidden.isPresent()) {
-            throw node.error(
-                    node + " is marked '" + hidden.get() + "' only in one tool's own data; give the arc a <type>");
-        }
-        return kind;
     }
 
     /** TAPAAL's own format puts an age interval, or a 1, in the inscription, and the weight beside it. */
@@ -59,12 +65,13 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
                 .isPresent()) {
             throw node.error(node + " has the time interval " + inscription.get() + ": " + Labels.TIMED);
         }
+        OptionalInt dots = DotTerms.count(node, "hlinscription");
         int inscribed =
-                inscription.map(value -> counts.read(node, "weight", value)).orElse(1);
+                inscription.map(value -> counts.read(node, "weight", value)).orElse(dots.orElse(1));
         int weight = node.label("weight")
                 .map(value -> counts.read(node, "weight", value))
                 .orElse(inscribed);
-        if (inscribed != 1 && inscribed != weight) {
+        if ((inscribed != 1 && inscribed != weight) || dots.orElse(weight) != weight) {
             throw node.error(node + " has two different weights");
         }
         return weight;

@@ -25,11 +25,10 @@ record Element(String name, Map<String, String> attributes, String text, List<El
      * Returns the value of a label, which editors write as an attribute or as a child. A blank one counts as absent.
      */
     Optional<String> label(String label) {
+        requireOnce(label);
         List<String> values = Stream.concat(
                         Stream.ofNullable(attributes.get(label)),
-                        children.stream()
-                                .filter(child -> child.name.equals(label))
-                                .flatMap(Element::values))
+                        children(label).stream().flatMap(Element::values))
                 .map(String::strip)
                 .filter(value -> !value.isEmpty())
                 .distinct()
@@ -41,7 +40,25 @@ record Element(String name, Map<String, String> attributes, String text, List<El
         return values.stream().findFirst();
     }
 
+    List<Element> children(String childName) {
+        return children.stream().filter(child -> child.name.equals(childName)).toList();
+    }
+
+    ModelException repeated(String label) {
+        return error(this + " has the repeated label <" + label
+                + ">, which editors read in different ways; give it once, with the total");
+    }
+
+    /** Some editors write a marking once for each token, so even equal values are no mere repetition. */
+    private void requireOnce(String label) {
+        if (children(label).size() > 1) {
+            throw repeated(label);
+        }
+    }
+
     private Stream<String> values() {
+        requireOnce("text");
+        requireOnce("value");
         List<Element> content = children.stream()
                 .filter(child -> !child.name.equals("toolspecific"))
                 .toList();

@@ -34,11 +34,9 @@ final class Labels {
 
     /** What may stand beside the nodes. PIPE's list of token colours matters only if a marking or arc uses several. */
     private static final Set<String> NET_DATA =
-            Set.of("toolspecific", "token", "tokenclass", "definition", "stategroup", "finalmarkings");
+            Set.of("token", "tokenclass", "definition", "stategroup", "finalmarkings");
 
     private static final Map<String, String> REASONS = Map.of(
-            "hlinitialMarking", COLOURED,
-            "hlinscription", COLOURED,
             "declaration", COLOURED,
             "structure", COLOURED,
             "condition", COLOURED,

@@ -2,10 +2,8 @@ package org.reachline.language.pnml;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
@@ -22,8 +20,6 @@ final class NetBuilder {
     private final List<TransitionNode> transitions = new ArrayList<>();
     private final List<ArcNode> arcs = new ArrayList<>();
     private final Map<String, Node> nodes = new HashMap<>();
-    private final Set<String> priorities = new HashSet<>();
-    private final Set<Boolean> timedFlags = new HashSet<>();
     private final TokenCounts counts = new TokenCounts();
     private final LimitedTotal elements = new LimitedTotal(Limit.ELEMENTS);
 
@@ -45,7 +41,7 @@ final class NetBuilder {
             case "transition" -> {
                 declare(node, new TransitionAt(transitions.size()));
                 transitions.add(new TransitionNode(node));
-                requireEqualRank(node);
+                transitions.getLast().rank().requireEqual(transitions.getFirst().rank(), node);
             }
             case "referencePlace", "referenceTransition" -> {
                 Labels.requireOnly(node);
@@ -74,19 +70,6 @@ final class NetBuilder {
     private void declare(Element element, Node node) {
         if (nodes.putIfAbsent(element.required("id"), node) != null) {
             throw element.error("the id of " + element + " is repeated");
-        }
-    }
-
-    /** Priorities, and stochastic nets' rule that immediate transitions go first, mean nothing while all are alike. */
-    private void requireEqualRank(Element transition) {
-        transition.label("priority").ifPresent(priorities::add);
-        transition.label("timed").map(Boolean::valueOf).ifPresent(timedFlags::add);
-        if (priorities.size() > 1) {
-            throw transition.error(transition + " differs from others in priority; priorities are not supported");
-        }
-        if (timedFlags.size() > 1) {
-            throw transition.error(
-                    "the net mixes timed and immediate transitions, which gives the immediate ones priority; priorities are not supported");
         }
     }
 

@@ -31,8 +31,8 @@ final class TokenCounts {
         return count;
     }
 
-    private static int number(Element node, String label, String text) {
-        Integer number = Ints.tryParse(text);
+    static int number(Element node, String label, String text) {
+        Integer number = Ints.tryParse(text.startsWith("+") ? text.substring(1) : text);
         if (number == null || number < 0) {
             throw node.error("the %s of %s is '%s', but must be a whole number from 0 to %s"
                     .formatted(label, node, text, Integer.MAX_VALUE));

@@ -4,12 +4,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Location;
 import org.reachline.model.Transition;
 
 /** A transition that gathers its arcs. Parallel ordinary arcs add up. Not thread-safe. */
 final class TransitionNode {
+    private static final Set<String> ATTRIBUTES = Set.of("id", "name", "timed", "priority", "guard");
+
+    private final Rank rank;
     private final String id;
     private final Location location;
     private final Map<Integer, Integer> takes = new LinkedHashMap<>();
@@ -21,8 +25,22 @@ final class TransitionNode {
         if (node.label("guard").filter(guard -> !guard.equals("true")).isPresent()) {
             throw node.error(node + " has a guard on data, which a place/transition net cannot express");
         }
+        List<Setting> settings = Setting.of(node, ATTRIBUTES);
+        Extension.refuse(
+                node,
+                settings,
+                Extension.DELAY,
+                Extension.GUARD,
+                Extension.COLOURS,
+                Extension.FLUID,
+                Extension.INHIBITOR_ARC);
+        rank = Rank.of(node, settings);
         id = node.required("id");
         location = node.location();
+    }
+
+    Rank rank() {
+        return rank;
     }
 
     void addInput(ArcNode arc, int place) {

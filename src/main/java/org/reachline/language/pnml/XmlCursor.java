@@ -2,6 +2,8 @@ package org.reachline.language.pnml;
 
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import org.codehaus.stax2.XMLInputFactory2;
 import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
+import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Location;
 
 /**
@@ -63,7 +66,20 @@ final class XmlCursor {
                         text.append(reader.getText());
                     }
                 }
-                default -> {} // Comments, processing instructions and a DOCTYPE mean nothing.
+                case XMLStreamConstants.DTD -> refuseDefaults(reader.getText());
+                default -> {} // Comments and processing instructions mean nothing.
+            }
+        }
+    }
+
+    /** A default is quoted in an attribute list, or comes from a parameter entity. */
+    private void refuseDefaults(String declarations) {
+        for (String declaration : Splitter.on("<!").split(declarations)) {
+            if ((declaration.startsWith("ATTLIST") && CharMatcher.anyOf("\"'").matchesAnyOf(declaration))
+                    || (declaration.startsWith("ENTITY") && declaration.contains("%"))) {
+                throw new ModelException(
+                        location(),
+                        "an attribute's default in a DTD is not supported; write the attribute on each element");
             }
         }
     }

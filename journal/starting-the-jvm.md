@@ -81,3 +81,16 @@ each, load 50 to 60:
 No one setting wins both. `check --no-reuse` and clients keep the serial collector. Everything else has the parallel one,
 with the young generation limited to an eighth of the heap so that it fits a node of 4 GiB. The same night on four
 nodes of two threads took 8.0 s with it and 10.6 s with the serial one.
+
+## A JVM that fails
+
+The JVM exits with 1 when it cannot start, and also when it runs out of native memory later. Our 1 means a finding, and the
+launcher had replaced itself with the JVM, so nobody could tell them apart. No JVM option changes that code.
+
+| Option | Why, or why not |
+|---|---|
+| A trial start before every command | A second JVM for each check, and it misses a failure that comes later or only sometimes. |
+| A trial only when Java options or limits are set, or a remembered trial | Guesses at the causes. |
+| The JVM as a child that reports a finding as 101 | Exact. Signals must be passed on, and SIGKILL needs the kernel's parent-death signal. Chosen. |
+
+A node is the exception: systemd and `cluster ps` want the JVM's own process id, and its 1 was never a verdict. It gets the trial.

@@ -13,6 +13,7 @@ import org.reachline.generate.plant.LineClass;
 import org.reachline.generate.plant.Pace;
 import org.reachline.generate.plant.RouteShape;
 import org.reachline.generate.text.ModelFiles;
+import org.reachline.report.Printable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -146,11 +147,11 @@ final class GenerateCommand {
     }
 
     private void print(Path model) {
-        spec.commandLine().getOut().println(model);
+        spec.commandLine().getOut().println(Printable.line(model.toString()));
     }
 
     @FormatMethod
     private void note(String format, Object... values) {
-        spec.commandLine().getErr().println(String.format(Locale.ROOT, format, values));
+        spec.commandLine().getErr().println(Printable.lines(String.format(Locale.ROOT, format, values)));
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
+import org.reachline.cli.output.PrintableLog;
 import org.reachline.concurrent.ThreadFailures;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,7 +48,10 @@ public final class Main {
     public static void main(String[] arguments) {
         ThreadFailures.haltOnDeath(ExitCode.NO_VERDICT);
         Preloading.start(System.getProperty("reachline.role", ""));
-        System.exit(run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments));
+        System.setErr(new PrintableLog());
+        int exitCode = run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments);
+        // A JVM that fails exits with 1 as well, so the launcher asks for another code and turns it back.
+        System.exit(exitCode == ExitCode.FOUND ? Integer.getInteger("reachline.found", exitCode) : exitCode);
     }
 
     /** Runs one command line and returns its exit code. */

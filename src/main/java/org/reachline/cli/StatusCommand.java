@@ -12,6 +12,7 @@ import org.reachline.cli.option.JobSelection;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.report.Json;
+import org.reachline.report.Printable;
 import org.reachline.report.StatusReport;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
@@ -50,7 +51,10 @@ final class StatusCommand implements Callable<Integer> {
             List<JobSummary> jobs = client.jobs(selection.query(jobLimit));
             spec.commandLine()
                     .getOut()
-                    .println(json ? Json.write(new Overview(status, jobs)) : StatusReport.of(status, jobs));
+                    .println(
+                            json
+                                    ? Json.write(new Overview(status, jobs))
+                                    : Printable.lines(StatusReport.of(status, jobs)));
         }
         return ExitCode.CLEAN;
     }

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import org.reachline.store.DurableFiles;
 import org.reachline.transport.Credentials;
@@ -55,15 +54,9 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
         }
     }
 
-    /** Replaces a file with one that only its owner can read. If root replaces a node's file, it stays that node's. */
+    /** Only its owner can read a new file. One that exists keeps its owner, group and mode. */
     public void write(Path file) throws IOException {
-        boolean exists = Files.exists(file);
-        Path target = exists ? file.toRealPath() : file;
-        UserPrincipal owner = exists ? Files.getOwner(target) : null;
-        DurableFiles.write(target, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
-        if (owner != null && Files.getOwner(target).getName().equals("root")) {
-            Files.setOwner(target, owner);
-        }
+        DurableFiles.rewrite(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
     }
 
     public ClusterFile withCatalog(List<Peer> members) {

@@ -1,5 +1,6 @@
 package org.reachline.export;
 
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
@@ -9,6 +10,9 @@ import org.reachline.report.Printable;
 
 /** Graphviz's format. A state shows its configuration and marked places, and is red if it is a deadlock. */
 record DotWriter(Model model) implements GraphWriter {
+    /** Graphviz refuses a line of 16,384 bytes, and cannot lay out far shorter ones. Lines end at a space if they can. */
+    private static final Pattern LINE = Pattern.compile(".{1,120}$|.{0,119} |.{120}");
+
     @Override
     public String beginning(long states, long edges) {
         return "digraph states {\n  node [shape=box];\n";
@@ -44,6 +48,10 @@ record DotWriter(Model model) implements GraphWriter {
     }
 
     private static String escape(String text) {
-        return Printable.line(text).replace("\\", "\\\\").replace("\"", "\\\"").replace("&", "&amp;");
+        return LINE.matcher(Printable.line(text))
+                .results()
+                .map(line ->
+                        line.group().replace("\\", "\\\\").replace("\"", "\\\"").replace("&", "&amp;"))
+                .collect(Collectors.joining("\\n"));
     }
 }

@@ -1,9 +1,14 @@
 package org.reachline.language;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.pnml.PnmlReader;
@@ -36,12 +41,13 @@ public final class ModelReader {
                         .mapToLong(bytes -> bytes.length)
                         .sum(),
                 sources.main());
-        SourceFile main = find(sources, sources.main())
+        Map<String, String> spellings = spellings(sources);
+        SourceFile main = find(sources, spellings, sources.main())
                 .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
         if (main.length(1) == 0) {
             throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
         }
-        return main.isXml() ? new ParsedModel(readPnml(main), List.of()) : readText(sources, main);
+        return main.isXml() ? new ParsedModel(readPnml(main), List.of()) : readText(sources, spellings, main);
     }
 
     private static Model readPnml(SourceFile file) {
@@ -50,23 +56,33 @@ public final class ModelReader {
         return file.read(content -> PnmlReader.read(file.name(), content));
     }
 
-    private static ParsedModel readText(Sources sources, SourceFile main) {
+    private static ParsedModel readText(Sources sources, Map<String, String> spellings, SourceFile main) {
         ModelBuilder builder = new ModelBuilder();
-        new ImportWalk(path -> imported(sources, path), FileParser::parse).walk(main, builder::add);
+        new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, builder::add);
         List<OpenInput> openInputs = new ArrayList<>();
         Model model = builder.build(main.name(), openInputs::add);
         return new ParsedModel(model, openInputs);
     }
 
-    private static SourceFile imported(Sources sources, Name path) {
+    private static SourceFile imported(Sources sources, Map<String, String> spellings, Name path) {
         String importer = path.location().file();
         String name = sources.links()
                 .getOrDefault(ImportPaths.join(importer, path.text()), ImportPaths.resolve(importer, path.text()));
-        return find(sources, name)
+        return find(sources, spellings, name)
                 .orElseThrow(() -> path.error("cannot import " + path + ": it is not among the model's files"));
     }
 
-    private static Optional<SourceFile> find(Sources sources, String name) {
-        return Optional.ofNullable(sources.files().get(name)).map(bytes -> new SourceFile(name, bytes));
+    /** Returns the files' names by their simplest spelling, in which {@code ./a} is {@code a}. */
+    private static Map<String, String> spellings(Sources sources) {
+        return sources.files().keySet().stream()
+                .collect(Collectors.toMap(Files::simplifyPath, name -> name, (first, _) -> first));
+    }
+
+    private static Optional<SourceFile> find(Sources sources, Map<String, String> spellings, String name) {
+        return Optional.of(name)
+                .filter(sources.files()::containsKey)
+                .or(() -> Optional.ofNullable(spellings.get(Files.simplifyPath(name))))
+                .map(found ->
+                        new SourceFile(found, requireNonNull(sources.files().get(found))));
     }
 }

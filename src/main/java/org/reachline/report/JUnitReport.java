@@ -72,6 +72,8 @@ public final class JUnitReport {
             for (Suite suite : suites) {
                 write(xml, suite);
             }
+            xml.writeEndElement();
+            xml.writeCharacters("\n");
             xml.writeEndDocument();
             xml.close();
         } catch (XMLStreamException e) {
@@ -101,6 +103,8 @@ public final class JUnitReport {
     private static void write(XMLStreamWriter xml, Suite suite) throws XMLStreamException {
         start(xml, "testsuite", suite.name());
         writeCounts(xml, suite.cases());
+        // Jenkins' xUnit schema allows this count on a suite, but not on the root.
+        xml.writeAttribute("skipped", count(suite.cases(), Mark.SKIPPED));
         xml.writeAttribute("time", String.format(Locale.ROOT, "%.3f", suite.seconds()));
         for (Case test : suite.cases()) {
             start(xml, "testcase", test.name());
@@ -131,7 +135,6 @@ public final class JUnitReport {
         xml.writeAttribute("tests", Integer.toString(cases.size()));
         xml.writeAttribute("failures", count(cases, Mark.FAILURE));
         xml.writeAttribute("errors", count(cases, Mark.ERROR));
-        xml.writeAttribute("skipped", count(cases, Mark.SKIPPED));
     }
 
     private static String count(List<Case> cases, Mark mark) {

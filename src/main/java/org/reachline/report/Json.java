@@ -26,6 +26,7 @@ public final class Json {
                     .streamReadConstraints(ReadLimits.JACKSON)
                     .build())
             .propertyNamingStrategy(NAMING)
+            .addModule(WholeNumbers.module())
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -42,7 +43,7 @@ public final class Json {
     /** Returns one line. */
     public static String write(Object value) {
         try {
-            return MAPPER.writeValueAsString(value);
+            return Printable.json(MAPPER.writeValueAsString(value));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

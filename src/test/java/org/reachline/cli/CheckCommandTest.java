@@ -38,6 +38,15 @@ class CheckCommandTest {
     }
 
     @Test
+    void controlAndDirectionCharactersInNamesAreNotPrinted() throws IOException {
+        Path net = Files.writeString(
+                folder.resolve("net\u001b.pnml"),
+                "<pnml><net><place id='a&#x9b;&#x202e;b' initialMarking='1'/></net></pnml>");
+
+        assertThat(check(net).expect(1).out()).contains("a\uFFFD\uFFFDb").doesNotContain("\u001b");
+    }
+
+    @Test
     void jsonHasTheDocumentedNames() throws IOException {
         JsonNode result = new ObjectMapper()
                 .readTree(check("--json", "--no-reuse", pusher).expect(1).out());

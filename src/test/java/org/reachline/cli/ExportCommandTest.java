@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +19,23 @@ class ExportCommandTest {
 
     @TempDir
     Path outputs;
+
+    @Test
+    void dotBreaksALongLabelIntoLines() throws IOException {
+        String places = IntStream.range(0, 400)
+                .mapToObj(n -> "transition follower_with_a_rather_long_name_number_%s : -> on e".formatted(n))
+                .collect(Collectors.joining("\n"));
+        export("""
+                        module Source { place p = 1  transition t : p -> p  output event e = t }
+                        module Sink { input event e  %s }
+                        configuration C { instance a : Source  instance b : Sink  connect a.e -> b.e }
+                        """.formatted(places), "graph.dot").expect(0);
+
+        assertThat(outputs.resolve("graph.dot"))
+                .content()
+                .contains("number_399")
+                .doesNotContainPattern("[^\\\\\\n]{200}");
+    }
 
     @Test
     void writesEveryEdgeWithItsLabel() throws IOException {

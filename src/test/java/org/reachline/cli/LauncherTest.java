@@ -9,10 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
@@ -35,6 +39,52 @@ class LauncherTest {
                 .expect(0);
         Files.createSymbolicLink(folder.resolve("reachline"), home.resolve("reachline"));
         pusher = home.resolve("examples/pusher.tnces");
+    }
+
+    @Test
+    void aJvmThatCannotStartGivesNoVerdict() throws Exception {
+        for (String command : List.of("check", "node")) {
+            Run run = launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx8gb", "./reachline"), command, pusher);
+
+            assertThat(run.expect(3).err()).contains("Invalid maximum heap size", "Java virtual machine failed");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TERM, 143", "KILL, 137"})
+    void aSignalToTheLauncherEndsTheJvm(String signal, int exitCode) throws Exception {
+        // Opening the report waits for the JVM to run, and reading its errors to the end waits for it to end.
+        String script = """
+                mkfifo report-$1 trace-$1
+                ./reachline export "$0" -o report-$1 2>trace-$1 & launcher=$!
+                exec 3<trace-$1 4<report-$1
+                kill -$1 $launcher; wait $launcher; echo $?
+                cat <&3 >/dev/null
+                """;
+        String places = IntStream.range(0, 16)
+                .mapToObj(n -> "place a%d = 1, b%<d  transition t%<d : a%<d -> b%<d".formatted(n))
+                .collect(Collectors.joining("\n"));
+        Path tooLargeForAPipe = Files.writeString(
+                folder.resolve("wide.tnces"), "module M { " + places + " } configuration C { instance m : M }");
+
+        assertThat(Run.launch(folder, "bash", "-c", script, tooLargeForAPipe, signal)
+                        .out())
+                .isEqualTo(exitCode + "\n");
+    }
+
+    @Test
+    void outputsThatTheCallerOpenedAreAddedTo() throws Exception {
+        String script = """
+                { echo first; ./reachline check "$0" --junit /dev/stdout; echo second; } >ci.log
+                ./reachline export "$0" -o /dev/fd/3 3>>ci.log
+                echo third >>ci.log
+                """;
+
+        Run.launch(folder, "sh", "-c", script, pusher).expect(0);
+
+        assertThat(folder.resolve("ci.log"))
+                .content()
+                .containsSubsequence("first", "DEADLOCK", "</testsuites>\nsecond", "des (0, 9, 8)", "third");
     }
 
     @Test

@@ -17,6 +17,18 @@ class ClusterFileTest {
     private static final ClusterFile CLUSTER = ClusterFile.create(List.of(new Peer("a", "localhost", 7000, "here")));
 
     @Test
+    void aRewrittenFileKeepsItsMode(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("cluster.json");
+        CLUSTER.write(file);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+
+        CLUSTER.write(file);
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-r-----");
+    }
+
+    @Test
     void onlyItsOwnerCanReadItAndItReadsBack(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("cluster.json");
         CLUSTER.write(file);
@@ -42,11 +54,13 @@ class ClusterFileTest {
         Path file = folder.resolve("of-the-node.json");
         CLUSTER.write(file);
         Files.setAttribute(file, "unix:uid", 4711);
+        Files.setAttribute(file, "unix:gid", 4712);
         ClusterFile changed = CLUSTER.withCatalog(List.of(new Peer("new", "localhost", 1, "")));
 
         changed.write(Files.createSymbolicLink(folder.resolve("link.json"), file));
 
         assertThat(ClusterFile.read(file).catalog()).isEqualTo(changed.catalog());
         assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(4711);
+        assertThat(Files.getAttribute(file, "unix:gid")).isEqualTo(4712);
     }
 }

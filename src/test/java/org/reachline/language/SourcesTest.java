@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +22,22 @@ import org.reachline.store.Cbor;
 class SourcesTest {
     @TempDir
     Path folder;
+
+    @ParameterizedTest
+    @CsvSource({"./m.tnces, ./m.tnces", "m.tnces, ./m.tnces", "./m.tnces, m.tnces"})
+    void namesMayBeginWithTheCurrentFolder(String main, String mainFile) {
+        Map<String, byte[]> files = Map.of(
+                mainFile,
+                "import \"lib.tnces\"  configuration C { instance m : M }".getBytes(StandardCharsets.UTF_8),
+                "./lib.tnces",
+                "module M { place p = 1 }".getBytes(StandardCharsets.UTF_8));
+
+        assertThat(ModelReader.read(new Sources(main, files))
+                        .configurations()
+                        .getFirst()
+                        .places())
+                .hasSize(1);
+    }
 
     @Test
     void collectedFilesAreReadWithoutTheDiskAndEachOnlyOnce() throws IOException {

@@ -3,10 +3,10 @@ package org.reachline.cli.output;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,44 +15,73 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.reachline.store.DurableFiles;
 
-/** A file that appears only when it is complete. A device or a pipe is written to directly. */
+/**
+ * A file that appears only when it is complete, with the access rights of the one that it replaces. A device, a pipe
+ * and whatever the caller has opened for this process, such as {@code /dev/stdout}, is added to instead.
+ */
 public final class OutputFile implements AutoCloseable {
     private final Path target;
     private final @Nullable Path partial;
-    private final FileChannel channel;
+    private final @Nullable FileDescriptor standardStream;
+    private final OutputStream stream;
 
     /** Fails at once if the file could not be written. */
     public OutputFile(Path file) throws IOException {
         checkArgument(!Files.isDirectory(file), "%s is a folder", file);
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
+        standardStream = standardStream(file);
+        if (standardStream != null || (Files.exists(file) && (!Files.isRegularFile(file) || isDescriptor(file)))) {
             target = file;
             partial = null;
-            channel = FileChannel.open(file, StandardOpenOption.WRITE);
+            // Opened a second time, a standard stream would have a position of its own, and be overwritten.
+            stream = standardStream != null
+                    ? new FileOutputStream(standardStream)
+                    : Files.newOutputStream(file, StandardOpenOption.APPEND);
             return;
         }
         target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
         Path folder = Files.createDirectories(requireNonNull(target.getParent()));
         partial = folder.resolve(".reachline-" + UUID.randomUUID() + DurableFiles.PARTIAL_SUFFIX);
         partial.toFile().deleteOnExit();
-        channel = FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        stream = Files.newOutputStream(partial, StandardOpenOption.CREATE_NEW);
     }
 
     public OutputStream stream() {
-        return Channels.newOutputStream(channel);
+        return stream;
     }
 
     public void commit() throws IOException {
         if (partial != null) {
-            channel.force(false);
+            DurableFiles.sync(partial);
+            DurableFiles.copyAccess(target, partial);
             Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
         }
     }
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        if (standardStream == null) {
+            stream.close();
+        }
         if (partial != null) {
             Files.deleteIfExists(partial);
         }
+    }
+
+    private static @Nullable FileDescriptor standardStream(Path file) throws IOException {
+        if (isSame(file, Path.of("/dev/fd/1"))) {
+            return FileDescriptor.out;
+        }
+        return isSame(file, Path.of("/dev/fd/2")) ? FileDescriptor.err : null;
+    }
+
+    /** Whether the name, or a link that it leads through, is one like {@code /dev/fd/3}. */
+    private static boolean isDescriptor(Path file) throws IOException {
+        Path folder = requireNonNull(file.toAbsolutePath().getParent());
+        return isSame(folder, Path.of("/dev/fd"))
+                || (Files.isSymbolicLink(file) && isDescriptor(folder.resolve(Files.readSymbolicLink(file))));
+    }
+
+    private static boolean isSame(Path one, Path other) throws IOException {
+        return Files.exists(one) && Files.exists(other) && Files.isSameFile(one, other);
     }
 }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.concurrent.SchedulingThread;
+import org.reachline.report.Printable;
 import org.reachline.report.Words;
 import org.reachline.task.Progress;
 
@@ -59,7 +60,7 @@ public final class ProgressLine implements AutoCloseable {
     /** Prints where the line stood. It is drawn again below. */
     public synchronized void print(PrintWriter stream, String text) {
         erase();
-        stream.println(text);
+        stream.println(Printable.lines(text));
     }
 
     @Override

@@ -1,0 +1,27 @@
+package org.reachline.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.testing.Models;
+
+class JUnitReportTest {
+    @Test
+    void halfACharacterInAMessageIsReplaced() {
+        assertThat(reportOf("half " + "😀".charAt(0) + " whole 😀")).contains("half \uFFFD whole ");
+    }
+
+    @Test
+    void theRootHasOnlyTheAttributesOfJenkinsSchema() {
+        assertThat(reportOf("bad")).contains("<testsuites name=\"reachline\" tests=\"1\" failures=\"0\" errors=\"1\">");
+    }
+
+    private static String reportOf(String error) {
+        JUnitReport report = new JUnitReport();
+        report.add(new Result.Unanswered("m", "job", Status.INVALID, error), () -> Models.parse(Models.PUSHER));
+        return new String(report.toXml(), UTF_8);
+    }
+}

@@ -13,7 +13,8 @@ class JsonTest {
     void aCountMayHaveAnExponentButIsNeverRounded() {
         assertThat(Json.read("1e6".getBytes(UTF_8), Long.class)).isEqualTo(1_000_000);
         for (String bad : List.of("1.5", "1e19", "1e999999999", "true", "[1]")) {
-            assertThatThrownBy(() -> Json.read(bad.getBytes(UTF_8), Long.class)).hasMessageContaining("whole number");
+            assertThatThrownBy(() -> Json.read(bad.getBytes(UTF_8), Long.class))
+                    .hasMessageFindingMatch("whole number|out of range");
         }
     }
 

@@ -1,6 +1,8 @@
 package org.reachline.check;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.Assignment;
 import org.reachline.task.Progress;
 
 /** A task that is being answered. Thread-safe, and no method blocks. */
@@ -12,6 +14,9 @@ public interface TaskRun {
 
     /** Says that a job cannot end without this answer, so that the run goes before speculative ones. */
     default void confirm() {}
+
+    /** Gives a planner's run another group with the same first member. A run whose cores others choose ignores it. */
+    default void resize(List<Assignment.Member> members) {}
 
     /** Says that the answer is no longer wanted. */
     void cancel();

@@ -1,5 +1,6 @@
 package org.reachline.explore;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
@@ -13,6 +14,12 @@ public interface Exploration {
     CompletableFuture<Outcome> outcome();
 
     Progress progress();
+
+    /**
+     * Moves the attempt to another group with the same first member, in place and in the background. The latest call
+     * wins.
+     */
+    void resize(List<Assignment.Member> members);
 
     /** Commits a checkpoint and then ends the attempt as interrupted, so that another group can take over. */
     void suspend();

@@ -60,7 +60,7 @@ final class GraphWalk {
                 expanded += block.edgeEnds().length;
                 edges += targets.length;
                 writeAllBut(inFlight);
-                onProgress.accept(new Progress(numbers.size(), numbers.size() - expanded));
+                onProgress.accept(Progress.ofStates(numbers.size(), numbers.size() - expanded));
             }
             writeAllBut(0);
         }

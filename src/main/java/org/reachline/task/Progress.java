@@ -1,6 +1,39 @@
 package org.reachline.task;
 
-/** How far a run has come: the states stored, and how many of them are not yet expanded. */
-public record Progress(long states, long frontier) {
-    public static final Progress NONE = new Progress(0, 0);
+/**
+ * How far a run has come, and what it could use.
+ *
+ * @param frontier how many of the stored states are not yet expanded
+ * @param cpuMillis the processor time of useful work so far, over all attempts and members
+ * @param usefulCores how many cores it could use now; 1 while it composes or traces, or on a narrow graph
+ * @param memoryBytes what all members hold together
+ */
+public record Progress(long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes) {
+    public static final Progress NONE = new Progress(0, 0, Phase.PREPARING, 0, 1, 0);
+
+    /** What a run is doing. */
+    public enum Phase {
+        PREPARING,
+        COMPOSING,
+        RESTORING,
+        SEARCHING,
+        COUNTING,
+        TRACING
+    }
+
+    /** Returns the progress of a search of which only the states are known. */
+    public static Progress ofStates(long states, long frontier) {
+        return new Progress(states, frontier, Phase.SEARCHING, 0, 1, 0);
+    }
+
+    /** Returns the progress of two runs together, in the phase of the one that has taken more processor time. */
+    public Progress plus(Progress other) {
+        return new Progress(
+                states + other.states,
+                frontier + other.frontier,
+                cpuMillis > other.cpuMillis || other.equals(NONE) ? phase : other.phase,
+                cpuMillis + other.cpuMillis,
+                Math.max(usefulCores, other.usefulCores),
+                memoryBytes + other.memoryBytes);
+    }
 }

@@ -1,6 +1,8 @@
 package org.reachline.check;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
@@ -16,6 +18,9 @@ public record FakeExploration(int threads, CompletableFuture<Outcome> outcome, C
     public Progress progress() {
         return Progress.NONE;
     }
+
+    @Override
+    public void resize(List<Assignment.Member> members) {}
 
     @Override
     public void suspend() {

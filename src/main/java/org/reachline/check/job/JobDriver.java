@@ -76,7 +76,7 @@ final class JobDriver implements Job {
             states += progress.states();
             frontier += progress.frontier();
         }
-        return new Progress(states, frontier);
+        return Progress.ofStates(states, frontier);
     }
 
     @Override

@@ -1,11 +1,13 @@
 package org.reachline.check.local;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Outcome;
@@ -78,6 +80,11 @@ final class ElasticExploration implements Exploration {
     @Override
     public Progress progress() {
         return attempt().map(Exploration::progress).orElse(Progress.NONE);
+    }
+
+    @Override
+    public void resize(List<Assignment.Member> members) {
+        resize(members.getFirst().threads());
     }
 
     @Override

@@ -17,6 +17,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.Planner;
 import org.reachline.concurrent.SchedulingThread;
+import org.reachline.explore.node.LocalExplorer;
 import org.reachline.task.CheckOptions;
 
 /**
@@ -132,7 +133,7 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
     private void launch(LocalRun run) {
         running.add(run);
         boolean resumes = run.turnsUsed > 0;
-        run.attempt = planner.start(run.task, run.options, () -> threadsFor(run), () -> {
+        run.attempt = planner.start(run.task, run.options, LocalExplorer.group(threadsFor(run)), _ -> {
             ElasticExploration exploration = new ElasticExploration(
                     count -> engine.start(run.task, run.options, count), threadsFor(run), resumes);
             run.exploration = exploration;

@@ -82,7 +82,13 @@ final class Pace {
             savings.deposit(drawnNanos);
         }
         boolean outclassed = !composed && (outclassedBefore || composedNanos >= explorationNanos(states) / 2);
-        return new Forecast(states, composed, outclassed, elapsed.toMillis());
+        return new Forecast(
+                states,
+                composed,
+                outclassed,
+                elapsed.toMillis(),
+                composed ? composedNanos / 1_000_000 : states / 1_500,
+                composed ? 1 : Math.clamp(states / 100_000, 1, 1_024));
     }
 
     /** Returns about the least time that exploring so many states takes. */

@@ -2,23 +2,27 @@ package org.reachline.check.plan;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.task.Progress;
 
 /** The planner's work on one task, as others see it. It starts at most one exploration. Thread-safe. */
 final class PlannedRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-    private final Supplier<Exploration> explorer;
+    private final Function<List<Assignment.Member>, Exploration> explorer;
+    private final long startNanos = System.nanoTime();
+    private volatile List<Assignment.Member> members;
     private volatile @Nullable Exploration exploration;
     private volatile boolean cancelled;
 
-    PlannedRun(Supplier<Exploration> explorer) {
+    PlannedRun(List<Assignment.Member> members, Function<List<Assignment.Member>, Exploration> explorer) {
+        this.members = members;
         this.explorer = explorer;
     }
 
@@ -30,7 +34,22 @@ final class PlannedRun implements TaskRun {
     @Override
     public Progress progress() {
         Exploration started = exploration;
-        return started == null ? Progress.NONE : started.progress();
+        return started == null
+                ? new Progress(0, 0, Progress.Phase.COMPOSING, (System.nanoTime() - startNanos) / 1_000_000, 1, 0)
+                : started.progress();
+    }
+
+    @Override
+    public synchronized void resize(List<Assignment.Member> group) {
+        members = group;
+        Exploration started = exploration;
+        if (started != null) {
+            started.resize(group);
+        }
+    }
+
+    int cores() {
+        return members.stream().mapToInt(Assignment.Member::threads).sum();
     }
 
     @Override
@@ -54,8 +73,14 @@ final class PlannedRun implements TaskRun {
         throwIfCancelled();
         Exploration started = exploration;
         if (started == null) {
-            started = explorer.get();
-            exploration = started;
+            List<Assignment.Member> group = members;
+            started = explorer.apply(group);
+            synchronized (this) {
+                exploration = started;
+                if (!group.equals(members)) {
+                    started.resize(members);
+                }
+            }
             throwIfCancelled();
         }
         return started;

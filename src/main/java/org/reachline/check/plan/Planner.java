@@ -7,8 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.IntSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -18,6 +17,7 @@ import org.reachline.check.Witnesses;
 import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
 import org.reachline.compose.Composition;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.store.Store;
@@ -75,14 +75,18 @@ public final class Planner implements AutoCloseable {
      * Starts on a task that was not {@link #stored}. The run fails with whatever its exploration fails with, unless
      * composition answers. Its answer completes only once its composition has ended, also when it is cancelled.
      *
-     * @param threads how many threads of this process the exploration has, or would get if it started now
-     * @param explorer starts the exploration; it is called at most once
+     * @param members the group until the run is resized, this node first
+     * @param explorer starts the exploration on the group of that moment; it is called at most once
      */
-    public TaskRun start(byte[] task, CheckOptions options, IntSupplier threads, Supplier<Exploration> explorer) {
-        PlannedRun run = new PlannedRun(explorer);
+    public TaskRun start(
+            byte[] task,
+            CheckOptions options,
+            List<Assignment.Member> members,
+            Function<List<Assignment.Member>, Exploration> explorer) {
+        PlannedRun run = new PlannedRun(members, explorer);
         planners.execute(() -> {
             try {
-                run.answer().complete(answerUnlessStored(task, options, threads, run));
+                run.answer().complete(answerUnlessStored(task, options, run));
             } catch (RuntimeException | Error failure) {
                 run.stopExploring();
                 run.answer().completeExceptionally(Failures.cause(failure));
@@ -101,7 +105,7 @@ public final class Planner implements AutoCloseable {
      * An identical task may have ended while this one waited. That is rare and the store may be far away, so the work
      * does not wait for the look-up.
      */
-    private Answer answerUnlessStored(byte[] task, CheckOptions options, IntSupplier threads, PlannedRun run) {
+    private Answer answerUnlessStored(byte[] task, CheckOptions options, PlannedRun run) {
         if (!options.reuse()) {
             return run.awaitExploration();
         }
@@ -109,7 +113,7 @@ public final class Planner implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> stored(task, options), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
-            Answer answer = answer(task, options, threads, run);
+            Answer answer = answer(task, options, run);
             return stored.join().orElseGet(() -> keep(task, answer));
         } catch (RuntimeException failure) {
             run.stopExploring();
@@ -117,14 +121,14 @@ public final class Planner implements AutoCloseable {
         }
     }
 
-    private Answer answer(byte[] bytes, CheckOptions options, IntSupplier threads, PlannedRun run) {
+    private Answer answer(byte[] bytes, CheckOptions options, PlannedRun run) {
         Task task = CanonicalTask.decode(bytes);
         CompletableFuture<Map<String, Long>> lookUp =
                 CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
             case COMPOSE -> compose(task, new TimeLimit(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
-            case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, threads, run);
+            case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();
         if (answer.outcome().complete()) {
@@ -140,11 +144,11 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer race(Task task, CheckOptions options, IntSupplier threads, PlannedRun run) {
+    private Answer race(Task task, CheckOptions options, PlannedRun run) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         long shape = TaskShape.of(task);
         Pace pace = new Pace(savings, results.forecast(shape), TaskShape.isModular(task));
-        Answer answer = new Race(run, threads, pace, options.maxStates()).decide(budget -> compose(task, budget));
+        Answer answer = new Race(run, run::cores, pace, options.maxStates()).decide(budget -> compose(task, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {
             Forecast forecast = pace.settle(answer.states(), answer.source() == Source.COMPOSED, stopwatch.elapsed());

@@ -50,8 +50,8 @@ public final class ProgressLine implements AutoCloseable {
                         .map(ProgressLine::progressOf)
                         .reduce(
                                 Progress.NONE,
-                                (sum, next) ->
-                                        new Progress(sum.states() + next.states(), sum.frontier() + next.frontier())),
+                                (sum, next) -> Progress.ofStates(
+                                        sum.states() + next.states(), sum.frontier() + next.frontier())),
                 () -> tickets.stream()
                                 .filter(ticket -> ticket.result().isDone())
                                 .count() + " of " + Words.count(tickets.size(), "revision") + " done");
@@ -77,7 +77,7 @@ public final class ProgressLine implements AutoCloseable {
         long explored = ticket.result().exceptionally(_ -> null).join() instanceof Result.Complete complete
                 ? complete.work().exploredStates()
                 : 0;
-        return new Progress(Math.max(explored, last.states()), 0);
+        return Progress.ofStates(Math.max(explored, last.states()), 0);
     }
 
     private synchronized void draw() {

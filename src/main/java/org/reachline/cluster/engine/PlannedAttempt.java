@@ -31,10 +31,9 @@ final class PlannedAttempt implements Engine.Coordinator {
         this.attempt = attempt;
         TaskSpec spec = attempt.task();
         byte[] task = spec.task().unpack();
-        Assignment assignment =
-                new Assignment(spec.run(), attempt.number(), task, spec.options(), attempt.members(), attempt.spares());
-        int threads = attempt.members().getFirst().threads();
-        run = planner.start(task, spec.options(), () -> threads, () -> {
+        run = planner.start(task, spec.options(), attempt.members(), members -> {
+            Assignment assignment =
+                    new Assignment(spec.run(), attempt.number(), task, spec.options(), members, attempt.spares());
             exploration.complete(explorer.start(assignment, checkpoints));
             return exploration.join();
         });

@@ -50,6 +50,6 @@ final class Job {
 
     Progress progress() {
         Progress open = Run.total(awaited);
-        return new Progress(answeredStates + open.states(), open.frontier());
+        return Progress.ofStates(answeredStates + open.states(), open.frontier());
     }
 }

@@ -56,7 +56,7 @@ final class Run {
             states += progress.states() > 0 ? progress.states() : run.seenStates;
             frontier += progress.frontier();
         }
-        return new Progress(states, frontier);
+        return Progress.ofStates(states, frontier);
     }
 
     /** Takes up a run that has checkpoints from the time of an earlier leader. */

@@ -1,6 +1,8 @@
 package org.reachline.explore.coordinator;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.message.Message;
@@ -31,6 +33,9 @@ final class Handle implements Exploration {
     public Progress progress() {
         return progress;
     }
+
+    @Override
+    public void resize(List<Assignment.Member> members) {}
 
     @Override
     public void suspend() {

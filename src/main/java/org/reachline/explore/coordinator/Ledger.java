@@ -72,7 +72,10 @@ final class Ledger {
     }
 
     Progress progress() {
-        return new Progress(expanded() + counts.frontier(), counts.frontier());
+        long states = expanded() + counts.frontier();
+        int usefulCores = Math.clamp(counts.frontier() / 1_024, 1, 1_024);
+        return new Progress(
+                states, counts.frontier(), Progress.Phase.SEARCHING, expanded() / 1_500, usefulCores, states * 12);
     }
 
     private long expanded() {

@@ -48,13 +48,17 @@ public final class LocalExplorer implements AutoCloseable {
         node = new NodeExplorer(new NoLinks(), folder, memory, tasks);
     }
 
+    /** Returns the group of this many threads of this machine. */
+    public static List<Assignment.Member> group(int threads) {
+        return List.of(new Assignment.Member(NoLinks.SELF, threads));
+    }
+
     /** Starts or resumes exploring a task. Its files are deleted when it ends, unless it is suspended. */
     public synchronized Exploration start(byte[] task, CheckOptions options, int threads) {
         FileLock lock = lockRunOf(task);
         String run = HexFormat.of().toHexDigits(lock.position());
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
-        Assignment assignment = new Assignment(
-                run, lastAttempt, task, options, List.of(new Assignment.Member(NoLinks.SELF, threads)), List.of());
+        Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of());
         Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
         return new Local(
                 exploration,
@@ -143,6 +147,11 @@ public final class LocalExplorer implements AutoCloseable {
         @Override
         public Progress progress() {
             return exploration.progress();
+        }
+
+        @Override
+        public void resize(List<Assignment.Member> members) {
+            exploration.resize(members);
         }
 
         @Override

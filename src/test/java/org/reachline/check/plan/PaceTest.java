@@ -55,7 +55,7 @@ final class PaceTest {
 
     @Test
     void yesterdaysWinnerIsTrustedForAsLongAsItTook() {
-        Pace pace = new Pace(savings, Optional.of(new Forecast(1_000_000_000, true, false, 8_000)), true);
+        Pace pace = new Pace(savings, Optional.of(new Forecast(1_000_000_000, true, false, 8_000, 8_000, 1)), true);
         pace.composed(10 * SECOND, 1_000);
         assertThat(pace.mayComposeAlone(16)).isTrue();
     }

@@ -24,7 +24,7 @@ final class RaceTest {
     private static final Answer COMPOSED = new Answer(OUTCOME, Source.COMPOSED, List.of());
 
     private final FakeExploration exploration = new FakeExploration(1);
-    private final PlannedRun run = new PlannedRun(() -> exploration);
+    private final PlannedRun run = new PlannedRun(List.of(), _ -> exploration);
     private final Race race = new Race(run, () -> 1, new Pace(new Savings(0), Optional.empty(), true), Long.MAX_VALUE);
 
     @Test

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.FakeExploration;
 import org.reachline.task.NoVerdictException;
 
 final class TimeLimitTest {
-    private final TimeLimit minuteAPoll =
-            new TimeLimit(new PlannedRun(() -> new FakeExploration(1)), Duration.ofMinutes(1)::toNanos, Long.MAX_VALUE);
+    private final TimeLimit minuteAPoll = new TimeLimit(
+            new PlannedRun(List.of(), _ -> new FakeExploration(1)), Duration.ofMinutes(1)::toNanos, Long.MAX_VALUE);
 
     @Test
     void aCompositionThatFindsFewStatesEndsAfterTwoMinutes() {

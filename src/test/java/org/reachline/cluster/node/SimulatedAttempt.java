@@ -75,7 +75,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
     @Override
     public Progress progress() {
         // The frontier rises, peaks half way and falls, as that of a breadth-first search does.
-        return new Progress(states, (long) (states / 5.0 * (1 - (double) states / task.states())));
+        return Progress.ofStates(states, (long) (states / 5.0 * (1 - (double) states / task.states())));
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -23,9 +22,11 @@ import org.reachline.model.Switch;
 public final class Interpreter {
     private final Model model;
     private final List<Supplier<Net>> nets = new ArrayList<>();
+    private final List<List<Integer>> switchesFrom;
 
     public Interpreter(Model model) {
         this.model = model;
+        switchesFrom = model.switchesBySource();
         model.configurations().forEach(configuration -> nets.add(Suppliers.memoize(() -> new Net(configuration))));
     }
 
@@ -67,10 +68,8 @@ public final class Interpreter {
         }
         return switch (move) {
             case Move.Fire(long delay, List<Integer> step) -> {
-                Set<Integer> set = Set.copyOf(step);
-                boolean isStep = set.size() == step.size()
-                        && new Moment(net(state), state, delay)
-                                .isStep(set, model.rules().firing());
+                boolean isStep = new Moment(net(state), state, delay)
+                        .isStep(step, model.rules().firing());
                 yield isStep ? Optional.of(net(state).fire(state, delay, step)) : Optional.empty();
             }
             case Move.Reconfigure(long delay, int index) ->
@@ -100,7 +99,7 @@ public final class Interpreter {
 
     public boolean isDeadlock(State state) {
         return longestWait(state) == Window.NEVER
-                && IntStream.range(0, model.switches().size()).noneMatch(index -> isOpen(state, index));
+                && switchesFrom.get(state.configuration()).stream().noneMatch(index -> isOpen(state, index));
     }
 
     /** Returns the indexes of the invariants of a state's configuration that are false in it, ascending. */
@@ -119,9 +118,7 @@ public final class Interpreter {
         long wait = Window.NEVER;
         for (int transition : net.spontaneous()) {
             wait = Math.min(
-                    wait,
-                    Window.of(net.transition(transition), state)
-                            .due(model.rules().timing()));
+                    wait, Window.of(net, transition, state).due(model.rules().timing()));
         }
         return wait;
     }
@@ -137,7 +134,7 @@ public final class Interpreter {
         List<Integer> candidates = new ArrayList<>();
         long shortestWait = longestWait;
         for (int transition : net.spontaneous()) {
-            long opens = Window.of(net.transition(transition), state).opens();
+            long opens = Window.of(net, transition, state).opens();
             if (opens <= longestWait) {
                 candidates.add(transition);
                 shortestWait = Math.min(shortestWait, opens);
@@ -152,7 +149,7 @@ public final class Interpreter {
     }
 
     private boolean anySwitch(State state, long longestWait, Predicate<Edge> wanted) {
-        for (int index = 0; index < model.switches().size(); index++) {
+        for (int index : switchesFrom.get(state.configuration())) {
             long last = isOpen(state, index) ? Math.min(longestWait, timeToSettle(state, index)) : -1;
             for (long delay = 0; delay <= last; delay++) {
                 if (wanted.test(new Edge(new Move.Reconfigure(delay, index), reconfigure(state, delay, index)))) {

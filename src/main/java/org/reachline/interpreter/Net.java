@@ -1,34 +1,59 @@
 package org.reachline.interpreter;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.task.NoVerdictException;
 
-/** One configuration with what follows from its structure alone. Immutable. */
+/** One configuration with what follows from its structure alone. Nobody changes its arrays. */
 final class Net {
     private final Configuration configuration;
     private final long[] clockStops;
-    private final List<Integer> spontaneous = new ArrayList<>();
-    private final List<List<Integer>> followers = new ArrayList<>();
+    private final int[] spontaneous;
+
+    // By transition. Arrays are several times quicker than lists until the code is compiled.
+    private final Transition.Take[][] takes;
+    private final Transition.Test[][] tests;
+    private final int[][] followers;
 
     Net(Configuration configuration) {
         this.configuration = configuration;
-        this.clockStops = configuration.clockStops();
-        configuration.transitions().forEach(_ -> followers.add(new ArrayList<>()));
-        for (int index = 0; index < followers.size(); index++) {
-            if (transition(index).spontaneous()) {
-                spontaneous.add(index);
-            }
+        clockStops = configuration.clockStops();
+        int count = configuration.transitions().size();
+        takes = new Transition.Take[count][];
+        tests = new Transition.Test[count][];
+        ListMultimap<Integer, Integer> byDriver = ArrayListMultimap.create();
+        for (int index = 0; index < count; index++) {
+            takes[index] = transition(index).takes().toArray(new Transition.Take[0]);
+            tests[index] = transition(index).tests().toArray(new Transition.Test[0]);
             for (List<Integer> drivers : transition(index).triggers()) {
                 for (int driver : drivers) {
-                    followers.get(driver).add(index);
+                    byDriver.put(driver, index);
                 }
             }
         }
+        followers = new int[count][0];
+        byDriver.asMap().forEach((driver, forced) -> followers[driver] = Ints.toArray(forced));
+        spontaneous = IntStream.range(0, count)
+                .filter(index -> transition(index).spontaneous())
+                .toArray();
+    }
+
+    int placeCount() {
+        return clockStops.length;
+    }
+
+    Transition.Take[] takes(int transition) {
+        return takes[transition];
+    }
+
+    Transition.Test[] tests(int transition) {
+        return tests[transition];
     }
 
     Transition transition(int index) {
@@ -36,16 +61,16 @@ final class Net {
     }
 
     boolean hasTransition(int index) {
-        return index >= 0 && index < followers.size();
+        return index >= 0 && index < followers.length;
     }
 
-    List<Integer> spontaneous() {
+    int[] spontaneous() {
         return spontaneous;
     }
 
     /** Returns the forced transitions that have this one as a driver. */
-    List<Integer> followers(int driver) {
-        return followers.get(driver);
+    int[] followers(int driver) {
+        return followers[driver];
     }
 
     /** Returns the wait after which a place's clock no longer changes. */
@@ -60,10 +85,14 @@ final class Net {
     /** Waits, then moves all the tokens of a step at once and resets the clock of every place that it touches. */
     State fire(State state, long delay, List<Integer> step) {
         int[] marking = state.marking().clone();
-        long[] clocks = new long[marking.length];
-        Arrays.setAll(clocks, place -> clockAfter(state, delay, place));
+        long[] clocks = state.clocks().clone();
+        for (int place = 0; delay > 0 && place < clocks.length; place++) {
+            if (marking[place] > 0) {
+                clocks[place] = clockAfter(state, delay, place);
+            }
+        }
         for (int index : step) {
-            for (Transition.Take take : transition(index).takes()) {
+            for (Transition.Take take : takes[index]) {
                 marking[take.place()] -= take.weight();
                 clocks[take.place()] = 0;
             }

@@ -1,55 +1,78 @@
 package org.reachline.interpreter;
 
-import com.google.common.collect.ImmutableSet;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.reachline.model.Rules;
 
-/** Offers each step of one moment, once, to a predicate. Every method returns true as soon as one is accepted. */
+/**
+ * Offers each step of one moment, once, to a predicate. Every method returns true as soon as one is accepted. Nothing
+ * recurses, so any number of transitions may compete.
+ */
 record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> wanted) {
+    /** The steps that contain some transitions and lack some others. */
+    private record Branch(BitSet chosen, BitSet leftOut) {}
+
     /** Starts steps with those of the candidate spontaneous transitions that are feasible. */
     boolean run(List<Integer> candidates) {
-        return start(Set.of(), candidates);
+        BitSet start = new BitSet();
+        Deque<Integer> positions = new ArrayDeque<>();
+        int next = 0;
+        while (next < candidates.size() || !positions.isEmpty()) {
+            if (next == candidates.size() || (firing == Rules.Firing.SINGLE && !positions.isEmpty())) {
+                next = positions.pop();
+                start.clear(candidates.get(next));
+            } else if (moment.feasibleAlone(candidates.get(next))
+                    && moment.tokensSuffice(setOf(start), candidates.get(next))) {
+                positions.push(next);
+                start.set(candidates.get(next));
+                if (complete(start)) {
+                    return true;
+                }
+            }
+            next++;
+        }
+        return false;
     }
 
-    private boolean start(Set<Integer> chosen, List<Integer> candidates) {
-        for (int index = 0; index < candidates.size(); index++) {
-            if (!moment.admits(chosen, candidates.get(index))) {
-                continue;
+    /**
+     * Adds forced transitions. One that has enough tokens whoever else joins is in every step of its branch, so the
+     * search branches only on those that compete, not on the order of joining.
+     */
+    private boolean complete(BitSet start) {
+        Deque<Branch> branches = new ArrayDeque<>();
+        branches.push(new Branch(start, new BitSet()));
+        while (!branches.isEmpty()) {
+            Branch branch = branches.pop();
+            BitSet leftOut = branch.leftOut();
+            TransitionSet chosen = setOf(branch.chosen());
+            TransitionSet possible = chosen.closure(forced -> !leftOut.get(forced) && moment.admits(chosen, forced));
+            if (!leftOut.isEmpty() && leftOut.stream().anyMatch(forced -> moment.tokensSuffice(possible, forced))) {
+                continue; // Nothing is left that could take its tokens, so no set without it is maximal.
             }
-            Set<Integer> start = with(chosen, candidates.get(index));
-            if (complete(start, Set.of())) {
-                return true;
-            }
-            if (firing == Rules.Firing.CONCURRENT && start(start, candidates.subList(index + 1, candidates.size()))) {
+            TransitionSet set =
+                    chosen.closure(forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
+            OptionalInt contested = set.triggered(possible::contains);
+            if (contested.isPresent()) {
+                branches.push(new Branch(set.members(), with(leftOut, contested.getAsInt())));
+                branches.push(new Branch(with(set.members(), contested.getAsInt()), leftOut));
+            } else if (moment.isMaximal(set) && wanted.test(set.toList())) {
                 return true;
             }
         }
         return false;
     }
 
-    /**
-     * Adds forced transitions other than those left out. One that has enough tokens whoever else joins is in every such
-     * step, so the search branches only on those that compete, not on the order of joining.
-     */
-    private boolean complete(Set<Integer> partial, Set<Integer> leftOut) {
-        Set<Integer> possible =
-                moment.closure(partial, forced -> !leftOut.contains(forced) && moment.admits(partial, forced));
-        if (leftOut.stream().anyMatch(forced -> moment.tokensSuffice(possible, forced))) {
-            return false; // Nothing is left that could take its tokens, so no set without it is maximal.
-        }
-        Set<Integer> set =
-                moment.closure(partial, forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
-        Optional<Integer> contested = moment.triggered(set, possible::contains);
-        if (contested.isPresent()) {
-            return complete(with(set, contested.get()), leftOut) || complete(set, with(leftOut, contested.get()));
-        }
-        return moment.isMaximal(set) && wanted.test(set.stream().sorted().toList());
+    private TransitionSet setOf(BitSet transitions) {
+        return new TransitionSet(moment.net(), transitions);
     }
 
-    private static Set<Integer> with(Set<Integer> set, int transition) {
-        return ImmutableSet.<Integer>builder().addAll(set).add(transition).build();
+    private static BitSet with(BitSet set, int transition) {
+        BitSet larger = (BitSet) set.clone();
+        larger.set(transition);
+        return larger;
     }
 }

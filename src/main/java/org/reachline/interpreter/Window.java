@@ -10,10 +10,10 @@ record Window(long opens, long closes) {
     private static final Window NONE = new Window(NEVER, -1);
 
     /** Clock stops play no part here: a clock stops only where each arc's verdict on it is final. */
-    static Window of(Transition transition, State state) {
+    static Window of(Net net, int transition, State state) {
         long opens = 0;
         long closes = NEVER;
-        for (Transition.Take take : transition.takes()) {
+        for (Transition.Take take : net.takes(transition)) {
             if (state.marking()[take.place()] < take.weight()) {
                 return NONE;
             }
@@ -23,7 +23,7 @@ record Window(long opens, long closes) {
                 closes = Math.min(closes, take.latest() - clock);
             }
         }
-        for (Transition.Test test : transition.tests()) {
+        for (Transition.Test test : net.tests(transition)) {
             if (!test.holds(state.marking())) {
                 return NONE;
             }

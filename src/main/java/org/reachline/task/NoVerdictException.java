@@ -28,7 +28,7 @@ public final class NoVerdictException extends RuntimeException {
     public NoVerdictException(Reason reason, String message, List<Witness> witnesses) {
         super(message);
         this.reason = reason;
-        this.witnesses = List.copyOf(witnesses);
+        this.witnesses = Witness.withinLimit(witnesses);
     }
 
     /** Returns the witnesses of the goals that were met before the task was given up, one for each. */

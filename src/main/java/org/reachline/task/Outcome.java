@@ -7,6 +7,10 @@ import java.util.List;
  * stop at its first deadlock or violation, and did, is not {@code complete}: it has that witness and no shares.
  */
 public record Outcome(boolean complete, List<Share> shares, List<Witness> witnesses, Work work) {
+    public Outcome {
+        witnesses = Witness.withinLimit(witnesses);
+    }
+
     /** Returns the same counts and witnesses with another account of the work. */
     public Outcome withWork(Work other) {
         return new Outcome(complete, shares, witnesses, other);

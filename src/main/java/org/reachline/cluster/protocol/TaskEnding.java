@@ -27,8 +27,7 @@ public sealed interface TaskEnding {
         }
 
         public static NoVerdict of(NoVerdictException failure) {
-            Packed witnesses =
-                    Packed.ofValue(Witness.withinLimit(failure.witnesses()).toArray(Witness[]::new));
+            Packed witnesses = Packed.ofValue(failure.witnesses().toArray(Witness[]::new));
             return new NoVerdict(failure.reason(), String.valueOf(failure.getMessage()), witnesses);
         }
 

@@ -3,6 +3,7 @@ package org.reachline.language;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.language.syntax.Declaration;
@@ -23,8 +24,11 @@ final class KnownImports {
             .<ByteBuffer, List<Name>>weigher((text, paths) -> text.capacity() + BYTES_PER_IMPORT * (1 + paths.size()))
             .build();
 
-    /** Returns a file's imports and none of its other declarations. Throws what parsing it throws. */
+    /** Returns a file's imports and none of its other declarations. Throws what parsing it throws, if it may have any. */
     List<Declaration> of(String file, byte[] text) {
+        if (!new String(text, StandardCharsets.ISO_8859_1).contains("import")) {
+            return List.of();
+        }
         List<Name> paths = byText.getIfPresent(ByteBuffer.wrap(text));
         if (paths == null) {
             paths = FileParser.parse(file, text).stream()

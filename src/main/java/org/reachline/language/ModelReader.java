@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -15,7 +13,6 @@ import org.reachline.language.pnml.PnmlReader;
 import org.reachline.language.syntax.FileParser;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.text.ModelBuilder;
-import org.reachline.language.text.OpenInput;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 
@@ -47,7 +44,7 @@ public final class ModelReader {
         if (main.length(1) == 0) {
             throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
         }
-        return main.isXml() ? new ParsedModel(readPnml(main), List.of()) : readText(sources, spellings, main);
+        return main.isXml() ? new ParsedModel(readPnml(main)) : readText(sources, spellings, main);
     }
 
     private static Model readPnml(SourceFile file) {
@@ -59,9 +56,8 @@ public final class ModelReader {
     private static ParsedModel readText(Sources sources, Map<String, String> spellings, SourceFile main) {
         ModelBuilder builder = new ModelBuilder();
         new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, builder::add);
-        List<OpenInput> openInputs = new ArrayList<>();
-        Model model = builder.build(main.name(), openInputs::add);
-        return new ParsedModel(model, openInputs);
+        Model model = builder.build(main.name());
+        return new ParsedModel(model, builder.openInputs(), builder.droppedInvariants(), builder.allowed());
     }
 
     private static SourceFile imported(Sources sources, Map<String, String> spellings, Name path) {

@@ -28,7 +28,7 @@ public record Sources(String main, Map<String, byte[]> files, Map<String, String
         this(main, files, Map.of());
     }
 
-    /** Reads a file and all that it imports. Throws {@link ModelException} if one cannot be read or parsed. */
+    /** Reads a file and all that it imports. Throws {@link ModelException} if one cannot be found or read. */
     public static Sources collect(Path main) {
         return new SourceCollector().collect(main);
     }

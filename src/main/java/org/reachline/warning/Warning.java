@@ -1,5 +1,6 @@
 package org.reachline.warning;
 
+import org.reachline.language.text.Allowance;
 import org.reachline.model.Location;
 
 /** A sign that a model may not mean what its author thinks. It never changes a verdict. */
@@ -10,7 +11,12 @@ public record Warning(Kind kind, Location location, String message) {
         NEVER_ENTERED,
         NEVER_FIRES,
         SWITCH_ONLY,
-        ZERO_TIME_CYCLE
+        ZERO_TIME_CYCLE;
+
+        /** Returns what waives warnings of this kind. */
+        Allowance allowance() {
+            return Allowance.valueOf(name());
+        }
     }
 
     @Override

@@ -52,6 +52,7 @@ public final class Warnings {
                         warnings.neverFired(),
                         warnings.switchOnly())
                 .flatMap(Warnings::capped)
+                .filter(warning -> !parsed.allowed().contains(warning.kind().allowance()))
                 .toList();
     }
 

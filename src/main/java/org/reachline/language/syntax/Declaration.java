@@ -11,6 +11,12 @@ public sealed interface Declaration {
     /** {@code initial}, {@code firing} or {@code timing}, with its value. */
     record Setting(Name keyword, Name value) implements Declaration {}
 
+    /** A name for a number. */
+    record Constant(Name name, Operand value) implements Declaration {}
+
+    /** Waives a built-in property or a kind of warning. */
+    record Allow(Name name) implements Declaration {}
+
     /** A module; its parameters are its first members. */
     record ModuleType(Name name, List<Member> members) implements Declaration {}
 

@@ -57,6 +57,6 @@ record ExpressionParser(Tokens tokens) {
                 "+",
                 () -> tokens.at(Token.Kind.NAME)
                         ? new Reference(tokens.separated(".", tokens::name))
-                        : tokens.number());
+                        : tokens.numeralOrName());
     }
 }

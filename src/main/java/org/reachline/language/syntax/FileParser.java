@@ -23,7 +23,8 @@ public final class FileParser {
 
     private Declaration declaration() {
         Location start = tokens.location();
-        String keyword = tokens.expect("import", "module", "configuration", "switch", "initial", "firing", "timing");
+        String keyword = tokens.expect(
+                "import", "module", "configuration", "switch", "initial", "firing", "timing", "constant", "allow");
         return switch (keyword) {
             case "import" -> new Declaration.Import(tokens.string());
             case "module" -> module();
@@ -33,8 +34,16 @@ public final class FileParser {
                         tokens.accept("extends") ? tokens.name() : null,
                         new MemberParser(tokens).configurationBody());
             case "switch" -> change();
+            case "constant" -> constant();
+            case "allow" -> new Declaration.Allow(tokens.name());
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
         };
+    }
+
+    private Declaration constant() {
+        Name name = tokens.name();
+        tokens.expect("=");
+        return new Declaration.Constant(name, new NumberParser(tokens).number());
     }
 
     private Declaration module() {

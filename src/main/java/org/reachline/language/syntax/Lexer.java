@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.reachline.language.diagnostic.Limit;
@@ -17,15 +17,16 @@ final class Lexer {
             ("import module configuration extends initial switch when keep all input output event condition or and not "
                             + "place transition on inf instance connect remove disconnect invariant firing timing")
                     .split(" "));
-    private static final List<String> SIGNS =
-            List.of("->", "<=", ">=", "==", "!=", ",", ":", ".", "=", "+", "*", "(", ")", "[", "]", "{", "}", "<", ">");
+    private static final Set<String> PAIRS = Set.of("->", "<=", ">=", "==", "!=");
+    private static final String SIGNS = ",:.=+-*()[]{}<>";
+    private static final int ASCII_END = 0x80;
     private static final int BYTE_ORDER_MARK = 0xFEFF;
     private static final int ZERO_WIDTH_NON_JOINER = 0x200C;
     private static final int ZERO_WIDTH_JOINER = 0x200D;
     private static final int END = -1;
 
     private final String file;
-    private final String text;
+    private final char[] text;
     private int offset;
     private int line = 1;
     private int column = 1;
@@ -37,7 +38,7 @@ final class Lexer {
                 .decode(ByteBuffer.wrap(bytes), decoded, true)
                 .isError();
         this.file = file;
-        this.text = decoded.flip().toString();
+        this.text = Arrays.copyOf(decoded.array(), decoded.position());
         if (malformed) {
             skipWhile(_ -> true);
             throw new ModelException(here(), "this is not UTF-8 text; save the file with the encoding UTF-8");
@@ -45,10 +46,10 @@ final class Lexer {
     }
 
     Token next() {
-        skipWhile(Lexer::isSpace);
+        skipSpace();
         while (peek() == '#') {
             skipWhile(character -> !isLineBreak(character));
-            skipWhile(Lexer::isSpace);
+            skipSpace();
         }
         Location start = here();
         int first = peek();
@@ -59,10 +60,10 @@ final class Lexer {
             return string(start);
         }
         if (isDigit(first)) {
-            return new Token(Token.Kind.NUMBER, take(Lexer::continuesName, start), start);
+            return new Token(Token.Kind.NUMBER, word(start), start);
         }
-        if (first == '_' || Character.isUnicodeIdentifierStart(first)) {
-            String word = take(Lexer::continuesName, start);
+        if (first < ASCII_END ? continuesAsciiName(first) : Character.isUnicodeIdentifierStart(first)) {
+            String word = word(start);
             return new Token(KEYWORDS.contains(word) ? Token.Kind.KEYWORD : Token.Kind.NAME, word, start);
         }
         return sign(start);
@@ -70,7 +71,9 @@ final class Lexer {
 
     private Token string(Location start) {
         advance();
-        String content = take(character -> character != '"' && !isLineBreak(character), start);
+        int from = offset;
+        skipWhile(character -> character != '"' && !isLineBreak(character));
+        String content = Normalizer.normalize(textSince(from, start), Normalizer.Form.NFC);
         if (peek() != '"') {
             throw new ModelException(start, "this string has no closing '\"' on its line");
         }
@@ -79,21 +82,39 @@ final class Lexer {
     }
 
     private Token sign(Location start) {
-        for (String sign : SIGNS) {
-            if (text.startsWith(sign, offset)) {
-                offset += sign.length();
-                column += sign.length();
-                return new Token(Token.Kind.SIGN, sign, start);
-            }
+        boolean mayPair = offset + 1 < text.length && (text[offset + 1] == '>' || text[offset + 1] == '=');
+        int length = mayPair && PAIRS.contains(new String(text, offset, 2)) ? 2 : 1;
+        if (length == 1 && SIGNS.indexOf(text[offset]) < 0) {
+            throw new ModelException(start, StrayCharacters.explain(peek()));
         }
-        throw new ModelException(start, StrayCharacters.explain(peek()));
+        offset += length;
+        column += length;
+        return new Token(Token.Kind.SIGN, new String(text, offset - length, length), start);
     }
 
-    private String take(IntPredicate accepted, Location start) {
+    /** Most words are ASCII, which needs neither Unicode's tables nor normalising. */
+    private String word(Location start) {
         int from = offset;
-        skipWhile(accepted);
+        while (offset < text.length && continuesAsciiName(text[offset])) {
+            offset++;
+        }
+        column += offset - from;
+        if (peek() < ASCII_END) {
+            return textSince(from, start);
+        }
+        skipWhile(Lexer::continuesName);
+        return Normalizer.normalize(textSince(from, start), Normalizer.Form.NFC);
+    }
+
+    private String textSince(int from, Location start) {
         Limit.NAME_LENGTH.check(offset - from, start);
-        return Normalizer.normalize(text.substring(from, offset), Normalizer.Form.NFC);
+        return new String(text, from, offset - from);
+    }
+
+    private void skipSpace() {
+        while (isSpace(peek())) {
+            advance();
+        }
     }
 
     private void skipWhile(IntPredicate accepted) {
@@ -114,7 +135,7 @@ final class Lexer {
     }
 
     private int peek() {
-        return offset < text.length() ? text.codePointAt(offset) : END;
+        return offset < text.length ? Character.codePointAt(text, offset) : END;
     }
 
     private Location here() {
@@ -122,6 +143,9 @@ final class Lexer {
     }
 
     private static boolean isSpace(int character) {
+        if (character >= ' ' && character < ASCII_END) {
+            return character == ' ';
+        }
         return Character.isWhitespace(character) || Character.isSpaceChar(character) || character == BYTE_ORDER_MARK;
     }
 
@@ -131,6 +155,13 @@ final class Lexer {
 
     static boolean isDigit(int character) {
         return character >= '0' && character <= '9';
+    }
+
+    private static boolean continuesAsciiName(int character) {
+        return (character >= 'a' && character <= 'z')
+                || (character >= 'A' && character <= 'Z')
+                || character == '_'
+                || isDigit(character);
     }
 
     /** The JDK also admits invisible control characters to identifiers; Unicode admits only the two joiners. */

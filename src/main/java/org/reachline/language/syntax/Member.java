@@ -60,6 +60,9 @@ public sealed interface Member {
     /** Drops an inherited instance. */
     record Removal(Name instance) implements Member {}
 
+    /** Drops an inherited invariant. */
+    record InvariantRemoval(Name invariant) implements Member {}
+
     /** Drops an inherited connection. */
     record Disconnection(Connection connection) implements Member {}
 

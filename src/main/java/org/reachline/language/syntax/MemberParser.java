@@ -29,9 +29,13 @@ record MemberParser(Tokens tokens) {
             case "place" -> tokens.separated(",", this::place);
             case "transition" -> List.of(new TransitionParser(tokens).transition());
             case "instance" ->
-                List.of(new Member.Instance(nameBefore(":"), tokens.name(), tokens.parenthesized(tokens::number)));
+                List.of(new Member.Instance(
+                        nameBefore(":"), tokens.name(), tokens.parenthesized(new NumberParser(tokens)::number)));
             case "connect" -> connections();
-            case "remove" -> tokens.separated(",", () -> new Member.Removal(tokens.name()));
+            case "remove" ->
+                tokens.accept("invariant")
+                        ? tokens.separated(",", () -> new Member.InvariantRemoval(tokens.name()))
+                        : tokens.separated(",", () -> new Member.Removal(tokens.name()));
             case "disconnect" -> List.of(new Member.Disconnection(new Member.Connection(source(), tokens.reference())));
             case "invariant" -> List.of(new Member.Invariant(nameBefore(":"), new ExpressionParser(tokens).formula()));
             default -> throw new IllegalArgumentException(keyword);
@@ -52,7 +56,8 @@ record MemberParser(Tokens tokens) {
 
     private Member place() {
         Name name = tokens.name();
-        return new Member.Place(name, tokens.accept("=") ? tokens.number() : new Numeral(0, name.location()));
+        return new Member.Place(
+                name, tokens.accept("=") ? new NumberParser(tokens).number() : new Numeral(0, name.location()));
     }
 
     private List<Member> connections() {

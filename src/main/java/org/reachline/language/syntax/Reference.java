@@ -1,7 +1,7 @@
 package org.reachline.language.syntax;
 
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.reachline.model.Location;
 
 /** One name, or several joined by dots. */
@@ -19,7 +19,11 @@ public record Reference(List<Name> parts) implements Operand {
     }
 
     public String text() {
-        return parts.stream().map(Name::text).collect(Collectors.joining("."));
+        StringJoiner text = new StringJoiner(".");
+        for (Name part : parts) {
+            text.add(part.text());
+        }
+        return text.toString();
     }
 
     @Override

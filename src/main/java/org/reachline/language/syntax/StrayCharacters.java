@@ -18,7 +18,6 @@ final class StrayCharacters {
             case 0 -> "; the file is binary or UTF-16, and must be UTF-8 text";
             case ';' -> "; declarations need no separator";
             case '/' -> "; a comment starts with '#'";
-            case '-' -> "; an arrow is '->', and numbers are never negative";
             case '→', '–', '—' -> "; an arrow is '->'";
             case '\'', '‘', '’', '“', '”', '„' -> "; a string stands in straight double quotes";
             case '&', '|', '!' -> "; write 'and', 'or' and 'not'";

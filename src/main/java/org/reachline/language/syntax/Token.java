@@ -13,8 +13,9 @@ record Token(Kind kind, String text, Location location) {
         END
     }
 
+    /** Whether this is a sign or a word, which need not be a reserved one. */
     boolean is(String word) {
-        return (kind == Kind.KEYWORD || kind == Kind.SIGN) && text.equals(word);
+        return kind != Kind.STRING && text.equals(word);
     }
 
     String describe() {
@@ -22,7 +23,11 @@ record Token(Kind kind, String text, Location location) {
             case END -> "the end of the file";
             case KEYWORD -> "the reserved word '" + text + "'";
             case STRING -> '"' + text + '"';
-            case NAME, NUMBER, SIGN -> "'" + text + "'";
+            case SIGN ->
+                text.equals("-")
+                        ? "'-'; an arrow is '->', numbers are never negative, and formulas only add"
+                        : "'" + text + "'";
+            case NAME, NUMBER -> "'" + text + "'";
         };
     }
 }

@@ -85,8 +85,8 @@ final class Tokens {
         return new Reference(accept(".") ? List.of(first, name()) : List.of(first));
     }
 
-    /** Reads an integer or a parameter's name. */
-    Operand number() {
+    /** Reads an integer, or the name of a parameter or constant. */
+    Operand numeralOrName() {
         if (at(Token.Kind.NAME)) {
             return new Reference(List.of(name()));
         }

@@ -40,7 +40,7 @@ record TransitionParser(Tokens tokens) {
         Reference subject = tokens.reference();
         if (positive && (tokens.at(">=") || tokens.at("<"))) {
             boolean atLeast = tokens.take().is(">=");
-            return new Member.Test(subject, tokens.number(), atLeast);
+            return new Member.Test(subject, new NumberParser(tokens).number(), atLeast);
         }
         if (Stream.of(">=", "<", ">", "<=", "==", "!=", "=").anyMatch(tokens::at)) {
             throw new ModelException(tokens.location(), "a test is written 'p', 'not p', 'p >= k' or 'p < k'");
@@ -49,17 +49,17 @@ record TransitionParser(Tokens tokens) {
     }
 
     private List<Member.Arc> arcs(boolean timed) {
-        boolean any = tokens.at(Token.Kind.NAME) || tokens.at(Token.Kind.NUMBER);
+        boolean any = tokens.at(Token.Kind.NAME) || tokens.at(Token.Kind.NUMBER) || tokens.at("(");
         return any ? tokens.separated("+", () -> arc(timed)) : List.of();
     }
 
     private Member.Arc arc(boolean timed) {
-        Operand first = tokens.number();
-        if (first instanceof Reference place && !tokens.at("*")) {
-            return interval(place.first(), new Numeral(1, first.location()), timed);
+        List<Operand> factors = new NumberParser(tokens).factors();
+        if (!(factors.removeLast() instanceof Reference place)) {
+            throw tokens.unexpected("'*'");
         }
-        tokens.expect("*");
-        return interval(tokens.name(), first, timed);
+        Operand weight = factors.isEmpty() ? new Numeral(1, place.location()) : NumberParser.product(factors);
+        return interval(place.first(), weight, timed);
     }
 
     private Member.Arc interval(Name place, Operand weight, boolean timed) {
@@ -69,9 +69,9 @@ record TransitionParser(Tokens tokens) {
         if (!timed) {
             throw place.error("only an arc that takes tokens, left of '->', can have an interval");
         }
-        Operand earliest = tokens.number();
+        Operand earliest = new NumberParser(tokens).number();
         tokens.expect(",");
-        Operand latest = tokens.accept("inf") ? null : tokens.number();
+        Operand latest = tokens.accept("inf") ? null : new NumberParser(tokens).number();
         tokens.expect("]");
         return new Member.Arc(place, weight, earliest, latest);
     }

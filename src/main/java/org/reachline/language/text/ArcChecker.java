@@ -13,7 +13,6 @@ import org.reachline.language.syntax.Operand;
 
 /** Checks weights and intervals with every argument that reaches them, also in modules that no configuration uses. */
 final class ArcChecker {
-    private static final int UNKNOWN = -1;
 
     private final Namespace<Block> modules;
     private final Set<Use> checked = new HashSet<>();
@@ -27,7 +26,7 @@ final class ArcChecker {
 
     /** The block's nesting must be known to be finite and within the limit. */
     void check(Block block) {
-        check(new Use(block, Collections.nCopies(block.parameters.size(), UNKNOWN)), block.name);
+        check(new Use(block, Collections.nCopies(block.parameters.size(), Constants.UNKNOWN)), block.name);
     }
 
     private void check(Use use, Name user) {
@@ -53,8 +52,8 @@ final class ArcChecker {
             throw error(arc.weight(), "a weight must be at least 1, not 0", block, user);
         }
         int earliest = block.value(arc.earliest(), use.arguments());
-        int latest = arc.latest() == null ? UNKNOWN : block.value(arc.latest(), use.arguments());
-        if (latest != UNKNOWN && earliest > latest) {
+        int latest = arc.latest() == null ? Constants.UNKNOWN : block.value(arc.latest(), use.arguments());
+        if (latest != Constants.UNKNOWN && earliest > latest) {
             throw error(
                     arc.earliest(),
                     "the interval [" + earliest + ", " + latest + "] ends before it starts",

@@ -5,18 +5,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.language.syntax.Arithmetic;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Member.Connection;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Numeral;
 import org.reachline.language.syntax.Operand;
-import org.reachline.language.syntax.Reference;
 
 /** The members of one module or configuration, by kind. Construction rejects repeated names. */
 final class Block {
     private static final int CHARACTERS_PER_ELEMENT = 100;
 
     final Name name;
+    final Constants constants;
     final Namespace<Member.Parameter> parameters = new Namespace<>("parameter");
     final Namespace<Member.Input> inputs = new Namespace<>("input");
     final Namespace<Member.Output> outputs = new Namespace<>("output");
@@ -25,14 +27,18 @@ final class Block {
     final Namespace<Member.Instance> instances = new Namespace<>("instance");
     final Namespace<Member.Invariant> invariants = new Namespace<>("invariant");
     final Namespace<Member.Removal> removals = new Namespace<>("removal");
+    final Namespace<Name> removedInvariants = new Namespace<>("removal");
     final List<Connection> disconnections = new ArrayList<>();
     /** Keyed by their text, since the same connection twice is one connection. */
     final Map<String, Connection> connections = new LinkedHashMap<>();
     /** The one namespace of parameters, inputs, places, transitions and instances. */
     final Namespace<Member.Named> locals = new Namespace<>("name");
 
-    Block(Name name, List<Member> members) {
+    private long ownElements;
+
+    Block(Name name, List<Member> members, Constants constants) {
         this.name = name;
+        this.constants = constants;
         for (Member member : members) {
             switch (member) {
                 case Member.Parameter parameter -> declareLocal(parameters, parameter);
@@ -43,6 +49,7 @@ final class Block {
                 case Member.Output output -> outputs.declare(output.name(), output);
                 case Member.Invariant invariant -> invariants.declare(invariant.name(), invariant);
                 case Member.Removal removal -> removals.declare(removal.instance(), removal);
+                case Member.InvariantRemoval(Name invariant) -> removedInvariants.declare(invariant, invariant);
                 case Member.Disconnection disconnection -> disconnections.add(disconnection.connection());
                 case Connection connection -> connections.putIfAbsent(connection.text(), connection);
             }
@@ -54,12 +61,13 @@ final class Block {
         namespace.declare(member.name(), member);
     }
 
-    /** Returns the value of a number or parameter in an instance of this block. */
+    /** Returns the value of a number in an instance of this block. A parameter hides a constant of its name. */
     int value(Operand number, List<Integer> arguments) {
-        return switch (number) {
-            case Numeral literal -> literal.value();
-            case Reference parameter -> arguments.get(parameters.indexOf(parameter.first()));
-        };
+        return number instanceof Numeral literal
+                ? literal.value()
+                : Constants.evaluate(
+                        number,
+                        term -> parameters.has(term) ? arguments.get(parameters.indexOf(term)) : constants.value(term));
     }
 
     List<Integer> values(List<Operand> numbers, List<Integer> arguments) {
@@ -68,17 +76,36 @@ final class Block {
 
     /** Counts the elements that one instance adds to a flattened model, not counting the instances inside it. */
     long ownElements() {
+        if (ownElements == 0) {
+            ownElements = countElements();
+        }
+        return ownElements;
+    }
+
+    private long countElements() {
         long elements = 1L + locals.size() + outputs.size() + connections.size();
         for (Member.Transition transition : transitions.values()) {
-            elements += transition.takes().size() + transition.puts().size();
-            elements += transition.tests().size() + transition.triggers().size();
+            elements += elementsIn(transition.takes())
+                    + elementsIn(transition.puts())
+                    + transition.triggers().size();
+            for (Member.Test test : transition.tests()) {
+                elements += 1 + termsIn(test.threshold());
+            }
+        }
+        for (Member.Place place : places.values()) {
+            elements += termsIn(place.tokens());
         }
         for (Member.Output output : outputs.values()) {
-            elements +=
-                    output instanceof Member.EventOutput event ? event.sources().size() : 0;
+            elements += switch (output) {
+                case Member.EventOutput event -> event.sources().size();
+                case Member.ConditionOutput condition ->
+                    termsIn(condition.test().threshold());
+            };
         }
         for (Member.Instance instance : instances.values()) {
-            elements += instance.arguments().size();
+            for (Operand argument : instance.arguments()) {
+                elements += 1 + termsIn(argument);
+            }
         }
         for (Member.Invariant invariant : invariants.values()) {
             elements += invariant.formula().operands().count();
@@ -94,5 +121,17 @@ final class Block {
     /** Returns the extra elements that a long name counts as, since each instance needs its own copy. */
     static int elementsIn(String name) {
         return name.length() / CHARACTERS_PER_ELEMENT;
+    }
+
+    private static long elementsIn(List<Member.Arc> arcs) {
+        long elements = 0;
+        for (Member.Arc arc : arcs) {
+            elements += 1 + termsIn(arc.weight()) + termsIn(arc.earliest()) + termsIn(arc.latest());
+        }
+        return elements;
+    }
+
+    private static long termsIn(@Nullable Operand number) {
+        return number instanceof Arithmetic ? number.terms().count() : 0;
     }
 }

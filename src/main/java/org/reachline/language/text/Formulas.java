@@ -28,7 +28,7 @@ record Formulas(Scope scope) {
         List<Integer> places = new ArrayList<>();
         long constant = 0;
         for (Operand operand : operands) {
-            if (operand instanceof Reference path && !scope.block.parameters.has(path.first())) {
+            if (operand instanceof Reference path && (!path.isLocal() || scope.block.places.has(path.first()))) {
                 places.add(scope.place(path));
             } else {
                 constant += scope.value(operand);

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,17 +16,25 @@ import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
-import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
 
-/** Resolves {@code extends}, so that each configuration's block holds all its members. */
+/** Resolves {@code extends}, so that each configuration's block holds all its members. Use once. */
 final class Inheritance {
-    private Inheritance() {}
+    private final Constants constants;
+    private final List<DroppedInvariant> droppedInvariants = new ArrayList<>();
+
+    Inheritance(Constants constants) {
+        this.constants = constants;
+    }
+
+    List<DroppedInvariant> droppedInvariants() {
+        return droppedInvariants;
+    }
 
     /**
      * Returns a block for each configuration, in the order declared. Each is also passed to {@code check}, bases first.
      */
-    static Namespace<Block> resolve(Namespace<Declaration.Configuration> declared, Consumer<Block> check) {
+    Namespace<Block> resolve(Namespace<Declaration.Configuration> declared, Consumer<Block> check) {
         Set<Integer> basesFirst = DependencyOrder.of(
                 IntStream.range(0, declared.size()).boxed().toList(),
                 index -> Stream.ofNullable(declared.values().get(index).base())
@@ -46,7 +55,7 @@ final class Inheritance {
         for (int index : basesFirst) {
             Declaration.Configuration configuration = declared.values().get(index);
             Name base = configuration.base();
-            Block own = new Block(configuration.name(), configuration.members());
+            Block own = new Block(configuration.name(), configuration.members(), constants);
             Block block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
             check.accept(block);
             resolved.declare(block.name, block);
@@ -58,12 +67,12 @@ final class Inheritance {
     }
 
     private static Block withoutBase(Block own) {
-        if (own.removals.size() > 0) {
-            throw own.removals
-                    .values()
-                    .getFirst()
-                    .instance()
-                    .error("'remove' needs a configuration that 'extends' another");
+        Optional<Name> removed = Stream.concat(
+                        own.removals.values().stream().map(Member.Removal::instance),
+                        own.removedInvariants.values().stream())
+                .findFirst();
+        if (removed.isPresent()) {
+            throw removed.get().error("'remove' needs a configuration that 'extends' another");
         }
         if (!own.disconnections.isEmpty()) {
             throw own.disconnections
@@ -75,27 +84,49 @@ final class Inheritance {
         return own;
     }
 
-    private static Block extend(Block base, Block own, LimitedTotal inherited) {
+    private Block extend(Block base, Block own, LimitedTotal inherited) {
         inherited.spend(base.ownElements(), own.name.location());
         for (Member.Removal removal : own.removals.values()) {
             if (!base.instances.has(removal.instance())) {
                 throw removal.instance().unknown("inherited instance", base.instances.names());
             }
         }
-        Predicate<Operand> removed = operand -> operand instanceof Reference path && own.removals.has(path.first());
+        for (Name invariant : own.removedInvariants.values()) {
+            if (!base.invariants.has(invariant)) {
+                throw invariant.unknown("inherited invariant", base.invariants.names());
+            }
+        }
+        Predicate<Reference> removed = port -> own.removals.has(port.first());
         List<Member> members = new ArrayList<>();
         members.addAll(replacing(base.instances, own.instances, instance -> own.removals.has(instance.name())));
-        members.addAll(replacing(
-                base.invariants,
-                own.invariants,
-                invariant -> invariant.formula().operands().anyMatch(removed)));
+        members.addAll(replacing(base.invariants, own.invariants, invariant -> drops(own, invariant)));
         for (Member.Connection connection : stillConnected(base, own)) {
             if (!removed.test(connection.source()) && !removed.test(connection.target())) {
                 members.add(connection);
             }
         }
         members.addAll(own.connections.values());
-        return new Block(own.name, members);
+        return new Block(own.name, members, constants);
+    }
+
+    /** Tells whether an inherited invariant is removed, and notes it if that may be an oversight. */
+    private boolean drops(Block own, Member.Invariant invariant) {
+        if (own.removedInvariants.has(invariant.name())) {
+            return true;
+        }
+        List<Name> instances = invariant
+                .formula()
+                .operands()
+                .filter(operand -> operand instanceof Reference path && !path.isLocal())
+                .map(path -> ((Reference) path).first())
+                .toList();
+        List<Name> removed = instances.stream().filter(own.removals::has).toList();
+        if (!removed.isEmpty() && removed.size() < instances.size() && !own.invariants.has(invariant.name())) {
+            Name instance = own.removals.get(removed.getFirst()).instance();
+            droppedInvariants.add(new DroppedInvariant(
+                    own.name.text(), invariant.name().text(), instance.text(), instance.location()));
+        }
+        return !removed.isEmpty();
     }
 
     private static Collection<Member.Connection> stillConnected(Block base, Block own) {

@@ -1,12 +1,15 @@
 package org.reachline.language.text;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Declaration;
+import org.reachline.language.syntax.Name;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -19,21 +22,28 @@ public final class ModelBuilder {
     private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
     private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
     private final Settings settings = new Settings();
+    private final Constants constants = new Constants();
+    private final Inheritance inheritance = new Inheritance(constants);
+    private final Set<Allowance> allowed = EnumSet.noneOf(Allowance.class);
+    private final List<OpenInput> openInputs = new ArrayList<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
     public void add(Declaration declaration) {
         switch (declaration) {
             case Declaration.ModuleType module ->
-                modules.declare(module.name(), new Block(module.name(), module.members()));
+                modules.declare(module.name(), new Block(module.name(), module.members(), constants));
             case Declaration.Configuration configuration -> configurations.declare(configuration.name(), configuration);
             case Declaration.Switch change -> switches.declare(change.name(), change);
             case Declaration.Setting setting -> settings.declare(setting);
+            case Declaration.Constant constant -> constants.declare(constant);
+            case Declaration.Allow(Name name) -> allowed.add(Allowance.named(name));
             case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
         }
     }
 
-    /** Returns the model, and tells a listener of each input that is left unconnected. */
-    public Model build(String mainFile, Consumer<OpenInput> openInputs) {
+    /** Returns the model. What else its text shows can be asked afterwards. */
+    public Model build(String mainFile) {
+        constants.resolve();
         Rules rules = settings.rules();
         Namespace<Block> blocks = checkedConfigurations();
         if (blocks.size() == 0) {
@@ -44,7 +54,7 @@ public final class ModelBuilder {
         for (Block block : blocks.values()) {
             Scope root = new Scope(modules, block, budget);
             Signals signals = new Signals(root, budget);
-            signals.openInputs(nets.size()).forEach(openInputs);
+            openInputs.addAll(signals.openInputs(nets.size()));
             roots.declare(block.name, root);
             nets.add(new Flattener(root, signals).flatten());
         }
@@ -52,6 +62,18 @@ public final class ModelBuilder {
                 .map(new Switches(modules, roots, budget)::flatten)
                 .toList();
         return new Model(nets, changes, rules, settings.initial(blocks));
+    }
+
+    public List<OpenInput> openInputs() {
+        return openInputs;
+    }
+
+    public List<DroppedInvariant> droppedInvariants() {
+        return inheritance.droppedInvariants();
+    }
+
+    public Set<Allowance> allowed() {
+        return allowed;
     }
 
     private Namespace<Block> checkedConfigurations() {
@@ -62,7 +84,7 @@ public final class ModelBuilder {
             arcs.check(block);
         };
         hierarchy.partsFirst().forEach(check);
-        return Inheritance.resolve(configurations, configuration -> {
+        return inheritance.resolve(configurations, configuration -> {
             hierarchy.admit(configuration, budget);
             check.accept(configuration);
         });

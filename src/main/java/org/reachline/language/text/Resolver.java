@@ -1,5 +1,6 @@
 package org.reachline.language.text;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -7,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Spelling;
+import org.reachline.language.syntax.Arithmetic;
 import org.reachline.language.syntax.Expression;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Member.Signal;
@@ -38,8 +40,15 @@ record Resolver(Namespace<Block> modules, Block block) {
     }
 
     void number(@Nullable Operand number) {
-        if (number instanceof Reference parameter) {
-            local(parameter.first(), "parameter", Member.Parameter.class::isInstance);
+        if (number instanceof Arithmetic arithmetic) {
+            arithmetic.terms().forEach(this::number);
+        } else if (number instanceof Reference name && !block.constants.has(name.first())) {
+            if (!block.locals.has(name.first()) && !block.constants.names().isEmpty()) {
+                throw name.first()
+                        .unknown(
+                                "parameter or constant", Sets.union(block.parameters.names(), block.constants.names()));
+            }
+            local(name.first(), "parameter", Member.Parameter.class::isInstance);
         }
     }
 
@@ -89,13 +98,16 @@ record Resolver(Namespace<Block> modules, Block block) {
     }
 
     private void summand(Operand operand) {
-        if (operand instanceof Reference path && path.isLocal()) {
+        if (!(operand instanceof Reference path)) {
+            return;
+        }
+        if (!path.isLocal()) {
+            path(path.parts());
+        } else if (!block.constants.has(path.first())) {
             local(
                     path.first(),
                     "place or parameter",
                     member -> member instanceof Member.Place || member instanceof Member.Parameter);
-        } else if (operand instanceof Reference path) {
-            path(path.parts());
         }
     }
 

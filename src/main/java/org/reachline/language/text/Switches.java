@@ -30,6 +30,7 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
                 configurations.indexOf(declared.target()),
                 new Formulas(source).flatten(declared.guard()),
                 places,
+                declared.keepsAll(),
                 declared.name().location());
     }
 

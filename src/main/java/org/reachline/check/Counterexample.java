@@ -2,22 +2,33 @@ package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A path from the model's initial state to a deadlock or a violation, in the names of the user's model.
+ * A path from the model's initial state to a state with a fault, in the names of the user's model.
  *
- * @param invariant the violated invariant; null for a deadlock
+ * @param invariant the violated invariant, for that kind only
+ * @param property the property that fails, for that kind only
+ * @param traceLeftOut says why the trace is empty although the fault is reachable; null if the trace is whole
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Counterexample(Kind kind, @Nullable String invariant, String configuration, List<Entry> trace) {
+public record Counterexample(
+        Kind kind,
+        @Nullable String invariant,
+        @Nullable String property,
+        String configuration,
+        List<Entry> trace,
+        @JsonProperty("trace_left_out") @Nullable String traceLeftOut) {
     /** What is wrong with the last state. */
     public enum Kind {
         @JsonProperty("deadlock")
         DEADLOCK,
         @JsonProperty("invariant")
-        INVARIANT
+        INVARIANT,
+        @JsonProperty("property")
+        PROPERTY
     }
 
     /** A wait, then either the transitions of a step or a switch. */
@@ -26,4 +37,9 @@ public record Counterexample(Kind kind, @Nullable String invariant, String confi
             @JsonProperty("wait") long delay,
             @Nullable List<String> fire,
             @JsonProperty("switch") @Nullable String switchName) {}
+
+    /** Orders the shortest first, and those whose traces are left out last. */
+    public static Comparator<Counterexample> shortestFirst() {
+        return Comparator.comparingInt(found -> found.traceLeftOut == null ? found.trace.size() : Integer.MAX_VALUE);
+    }
 }

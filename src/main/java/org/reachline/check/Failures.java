@@ -1,7 +1,9 @@
 package org.reachline.check;
 
+import java.util.List;
 import org.reachline.concurrent.Completions;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Witness;
 import org.slf4j.LoggerFactory;
 
 /** The ways in which a run fails. */
@@ -24,6 +26,11 @@ public final class Failures {
     public static boolean isOutOfMemory(Throwable failure) {
         return cause(failure) instanceof NoVerdictException noVerdict
                 && noVerdict.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
+    }
+
+    /** Returns what was found before the failure. */
+    public static List<Witness> witnesses(Throwable failure) {
+        return cause(failure) instanceof NoVerdictException noVerdict ? noVerdict.witnesses() : List.of();
     }
 
     /** Returns a message for the user. */

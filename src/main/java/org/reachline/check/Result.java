@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.Progress;
 import org.reachline.warning.Warning;
@@ -40,6 +42,7 @@ public sealed interface Result {
      * The verdict on the whole state graph.
      *
      * @param edges null where composition cannot give them
+     * @param properties empty in a stored result that is older than they are
      */
     @JsonIgnoreProperties(value = "status", allowGetters = true)
     record Complete(
@@ -49,19 +52,29 @@ public sealed interface Result {
             @Nullable BigInteger edges,
             boolean deadlock,
             List<ConfigurationResult> configurations,
+            List<PropertyResult> properties,
             List<Warning> warnings,
             JobWork work)
             implements Result {
+        public Complete {
+            properties = Objects.requireNonNullElse(properties, List.of());
+        }
+
         @Override
         public Status status() {
             return Status.COMPLETE;
         }
 
-        /** Returns those of all configurations. */
+        /** Returns those of all configurations, and then those of the properties. */
         public List<Counterexample> counterexamples() {
-            return configurations.stream()
-                    .flatMap(configuration -> configuration.counterexamples().stream())
+            return Stream.concat(
+                            configurations.stream().flatMap(configuration -> configuration.counterexamples().stream()),
+                            properties.stream().flatMap(property -> Stream.ofNullable(property.counterexample())))
                     .toList();
+        }
+
+        public List<PropertyResult> failedProperties() {
+            return properties.stream().filter(property -> !property.holds()).toList();
         }
     }
 
@@ -77,8 +90,21 @@ public sealed interface Result {
     /** A job that is queued or running. */
     record Pending(String model, String job, Status status, Progress progress) implements Result {}
 
-    /** A job that has ended with no verdict: it is invalid, refused, failed or cancelled. */
-    record Unanswered(String model, String job, Status status, String error) implements Result {
+    /**
+     * A job that has ended with no verdict: it is invalid, refused, failed or cancelled.
+     *
+     * @param counterexamples those that a failed job had found and replayed
+     */
+    record Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples)
+            implements Result {
+        public Unanswered {
+            counterexamples = Objects.requireNonNullElse(counterexamples, List.of());
+        }
+
+        public Unanswered(String model, String job, Status status, String error) {
+            this(model, job, status, error, List.of());
+        }
+
         public static Unanswered cancelled(String model, String job) {
             return new Unanswered(model, job, Status.CANCELLED, "the job was cancelled");
         }

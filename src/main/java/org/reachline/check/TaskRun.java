@@ -12,6 +12,11 @@ public interface TaskRun {
 
     Progress progress();
 
+    /** Completes once the answer is known not to be stored, unless it has come by then. */
+    default CompletableFuture<Void> missedStore() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Says that a job cannot end without this answer, so that the run goes before speculative ones. */
     default void confirm() {}
 

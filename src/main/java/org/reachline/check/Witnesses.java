@@ -6,12 +6,16 @@ import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.Replay;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.model.Switch;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
 /** Holds what an engine claims against the plain interpreter. */
 public record Witnesses(Model model, Interpreter interpreter) {
-    /** Throws {@link IllegalStateException} unless the moves are edges that lead to a state that meets the goal. */
+    /**
+     * Throws {@link IllegalStateException} unless the moves are edges that lead to a state that meets the goal. A
+     * witness whose trace is left out has nothing to check.
+     */
     public void verify(Witness witness) {
         if (witness.traceLeftOut()) {
             return;
@@ -27,8 +31,17 @@ public record Witnesses(Model model, Interpreter interpreter) {
     private boolean meets(State state, Goal goal) {
         return switch (goal.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(state);
-            case INVARIANT -> interpreter.violated(state).contains(goal.index());
-            case EXIT -> model.switches().get(goal.index()).guard().holds(state.marking());
+            case INVARIANT ->
+                !model.configurations()
+                        .get(goal.configuration())
+                        .invariants()
+                        .get(goal.index())
+                        .formula()
+                        .holds(state.marking());
+            case EXIT -> {
+                Switch exit = model.switches().get(goal.index());
+                yield exit.source() == state.configuration() && exit.guard().holds(state.marking());
+            }
         };
     }
 }

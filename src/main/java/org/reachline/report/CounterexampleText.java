@@ -2,6 +2,7 @@ package org.reachline.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.commons.text.WordUtils;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
@@ -16,7 +17,29 @@ final class CounterexampleText {
 
     private CounterexampleText() {}
 
+    /** Tells the shortest few of some counterexamples, each after an empty line, and counts the rest. */
+    static List<String> tell(List<Counterexample> counterexamples, int most, Supplier<Playback> playback) {
+        List<String> lines = new ArrayList<>();
+        counterexamples.stream()
+                .sorted(Counterexample.shortestFirst())
+                .limit(most)
+                .forEach(counterexample -> {
+                    lines.add("");
+                    lines.add(heading(counterexample) + ":");
+                    lines(playback, counterexample).forEach(line -> lines.add("  " + line));
+                });
+        if (counterexamples.size() > most) {
+            lines.add("");
+            lines.add(Words.count(counterexamples.size() - most, "more counterexample")
+                    + ": write them with --traces DIR and read them with replay.");
+        }
+        return lines;
+    }
+
     static String heading(Counterexample counterexample) {
+        if (counterexample.traceLeftOut() != null) {
+            return Endings.title(counterexample);
+        }
         long time = counterexample.trace().stream()
                 .mapToLong(Counterexample.Entry::delay)
                 .sum();
@@ -27,10 +50,14 @@ final class CounterexampleText {
                         Words.number(time));
     }
 
-    static List<String> lines(Model model, Counterexample counterexample) {
+    private static List<String> lines(Supplier<Playback> playback, Counterexample counterexample) {
+        if (counterexample.traceLeftOut() != null) {
+            return List.of(counterexample.traceLeftOut());
+        }
+        Model model = playback.get().model();
         int resumeAt = counterexample.trace().size() - LAST_STEPS;
         TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
-        Playback.End end = new Playback(model).play(counterexample, step -> {
+        Playback.End end = playback.get().play(counterexample, step -> {
             if (step.number() > resumeAt || step.number() <= FIRST_STEPS) {
                 addRows(table, model, step);
             } else if (step.number() == resumeAt) {

@@ -2,9 +2,11 @@ package org.reachline.report;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
+import org.reachline.check.KeepLoss;
 import org.reachline.model.Configuration;
-import org.reachline.model.Formula;
+import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.warning.Standstill;
@@ -19,12 +21,21 @@ public final class Endings {
             case DEADLOCK -> "Deadlock in " + counterexample.configuration();
             case INVARIANT ->
                 "Invariant " + counterexample.invariant() + " violated in " + counterexample.configuration();
+            case PROPERTY -> "Property " + counterexample.property() + " fails in " + counterexample.configuration();
         };
     }
 
-    /** Returns what each module waits for at a deadlock, or the tokens that make an invariant false. */
+    /** Returns what each module waits for at a deadlock, the tokens that make an invariant false, or those that a switch loses. */
     public static List<String> explain(Model model, Counterexample counterexample, State end) {
+        if (counterexample.traceLeftOut() != null) {
+            return List.of(counterexample.traceLeftOut());
+        }
         return switch (counterexample.kind()) {
+            case PROPERTY ->
+                KeepLoss.in(model).stream()
+                        .filter(loss -> loss.occursIn(end))
+                        .map(loss -> lost(loss, model, end))
+                        .toList();
             case DEADLOCK ->
                 Standstill.at(model, end).stream()
                         .flatMap(waiting -> waiting.reasons().stream().map(reason -> under(waiting.instance(), reason)))
@@ -33,20 +44,32 @@ public final class Endings {
                 Configuration configuration = model.configurations().get(end.configuration());
                 yield configuration.invariants().stream()
                         .filter(invariant -> invariant.name().equals(counterexample.invariant()))
-                        .map(invariant ->
-                                invariant.location() + ": false" + tokens(invariant.formula(), configuration, end))
+                        .map(invariant -> invariant.location() + ": false"
+                                + tokens(invariant.formula().places(), configuration, end))
                         .toList();
             }
         };
+    }
+
+    private static String lost(KeepLoss loss, Model model, State end) {
+        Configuration source = model.configurations().get(end.configuration());
+        Stream<Integer> moved = loss.places()
+                .filter(place ->
+                        end.marking()[place] != source.places().get(place).tokens());
+        return "%s: switch %s is open, and would restart %s%s"
+                .formatted(
+                        loss.change().location(),
+                        loss.change().name(),
+                        Words.some(loss.restarted().stream().map(Instance::path).toList()),
+                        tokens(moved, source, end));
     }
 
     private static String under(String instance, String reason) {
         return instance + ": " + (reason.startsWith(instance + ".") ? reason.substring(instance.length() + 1) : reason);
     }
 
-    private static String tokens(Formula formula, Configuration configuration, State state) {
-        String tokens = formula.places()
-                .distinct()
+    private static String tokens(Stream<Integer> places, Configuration configuration, State state) {
+        String tokens = places.distinct()
                 .map(place -> configuration.places().get(place).name() + " = " + state.marking()[place])
                 .collect(Collectors.joining(", "));
         return tokens.isEmpty() ? "" : " with " + tokens;

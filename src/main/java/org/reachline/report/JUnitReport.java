@@ -1,26 +1,30 @@
 package org.reachline.report;
 
 import com.ctc.wstx.stax.WstxOutputFactory;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Multimaps;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.model.Model;
 import org.reachline.warning.Warning;
 
 /**
- * Results as JUnit XML: a suite for each model and a case for each configuration. A finding is a failure, and a model
+ * Results as JUnit XML: a suite for each model and a case for each configuration and property. A finding is a failure, and a model
  * without a verdict an error. One thread uses it at a time.
  */
 public final class JUnitReport {
     private static final String WHOLE_MODEL = "model";
+    private static final int TOLD_IN_A_CASE = 20;
 
     private final List<Suite> suites = new ArrayList<>();
 
@@ -37,14 +41,18 @@ public final class JUnitReport {
 
     /** The model is asked for only if there is a counterexample to tell. */
     public void add(Result result, Supplier<Model> model) {
+        Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
         suites.add(
                 switch (result) {
                     case Result.Complete complete ->
                         new Suite(
                                 result.model(),
                                 complete.work().seconds(),
-                                complete.configurations().stream()
-                                        .map(row -> caseOf(row, model))
+                                Stream.concat(
+                                                complete.configurations().stream()
+                                                        .map(row -> caseOf(row, playback)),
+                                                complete.properties().stream()
+                                                        .map(property -> caseOf(property, playback)))
                                         .toList(),
                                 complete.warnings().stream()
                                         .map(Warning::toString)
@@ -52,11 +60,14 @@ public final class JUnitReport {
                     case Result.Stopped stopped -> {
                         Counterexample found = stopped.counterexample();
                         Case only = new Case(
-                                found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), model));
+                                found.configuration(),
+                                Mark.FAILURE,
+                                Endings.title(found),
+                                tell(List.of(found), playback));
                         yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
                     }
-                    case Result.Pending _ -> withoutVerdict(result, "no verdict yet");
-                    case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error());
+                    case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
+                    case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error(), playback);
                 });
     }
 
@@ -82,22 +93,30 @@ public final class JUnitReport {
         return bytes.toByteArray();
     }
 
-    private static Suite withoutVerdict(Result result, String cause) {
-        Case only = new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause);
-        return new Suite(result.model(), 0, List.of(only), List.of());
+    private static Suite withoutVerdict(Result result, String cause, Supplier<Playback> playback) {
+        List<Case> cases = new ArrayList<>();
+        cases.add(new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause));
+        Multimaps.asMap(Multimaps.index(VerdictText.counterexamples(result), Counterexample::configuration))
+                .forEach((name, found) -> cases.add(
+                        new Case(name, Mark.FAILURE, Endings.title(found.getFirst()), tell(found, playback))));
+        return new Suite(result.model(), 0, cases, List.of());
     }
 
-    private static Case caseOf(ConfigurationResult row, Supplier<Model> model) {
+    private static Case caseOf(ConfigurationResult row, Supplier<Playback> playback) {
         Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
         Mark mark = row.counterexamples().isEmpty() ? unlessFailed : Mark.FAILURE;
-        return new Case(row.name(), mark, VerdictText.of(row), tell(row.counterexamples(), model));
+        return new Case(row.name(), mark, VerdictText.of(row), tell(row.counterexamples(), playback));
     }
 
-    private static String tell(List<Counterexample> counterexamples, Supplier<Model> model) {
-        return counterexamples.stream()
-                .map(found -> CounterexampleText.heading(found) + ":\n"
-                        + String.join("\n", CounterexampleText.lines(model.get(), found)))
-                .collect(Collectors.joining("\n\n"));
+    private static Case caseOf(PropertyResult property, Supplier<Playback> playback) {
+        Mark mark = property.holds() ? Mark.PASSED : Mark.FAILURE;
+        String detail = tell(Stream.ofNullable(property.counterexample()).toList(), playback);
+        return new Case("property " + property.name(), mark, VerdictText.of(property), detail);
+    }
+
+    private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
+        return String.join("\n", CounterexampleText.tell(counterexamples, TOLD_IN_A_CASE, playback))
+                .strip();
     }
 
     private static void write(XMLStreamWriter xml, Suite suite) throws XMLStreamException {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
+import org.reachline.check.KeepLoss;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
@@ -35,10 +36,17 @@ public final class Playback {
         switchIndexes = indexes(model.switches().stream().map(Switch::name).toList());
     }
 
+    Model model() {
+        return model;
+    }
+
     /** Shows the initial state and each step to the viewer, until the trace ends or an entry is no edge. */
     public End play(Counterexample counterexample, Consumer<Step> viewer) {
         Step step = new Step(0, 0, null, null, interpreter.initial());
         viewer.accept(step);
+        if (counterexample.traceLeftOut() != null) {
+            return new End(step.after(), counterexample.traceLeftOut());
+        }
         for (Counterexample.Entry entry : counterexample.trace()) {
             State state = step.after();
             Optional<State> next = move(entry, state).flatMap(move -> interpreter.follow(state, move));
@@ -77,6 +85,11 @@ public final class Playback {
         }
         return switch (claim.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";
+            case PROPERTY ->
+                KeepLoss.PROPERTY.equals(claim.property())
+                                && KeepLoss.in(model).stream().anyMatch(loss -> loss.occursIn(end))
+                        ? null
+                        : "the last state does not break a property named " + claim.property();
             case INVARIANT ->
                 interpreter.violated(end).stream()
                                 .anyMatch(index -> configuration

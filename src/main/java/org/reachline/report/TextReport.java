@@ -1,7 +1,7 @@
 package org.reachline.report;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.JobWork;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.model.Model;
@@ -20,10 +21,10 @@ public final class TextReport {
     private static final int MOST_WARNINGS = 20;
 
     private final List<String> lines = new ArrayList<>();
-    private final Supplier<Model> model;
+    private final Supplier<Playback> playback;
 
     private TextReport(Supplier<Model> model) {
-        this.model = model;
+        playback = Suppliers.memoize(() -> new Playback(model.get()));
     }
 
     /** The model is asked for only if there is a counterexample to tell. */
@@ -41,8 +42,10 @@ public final class TextReport {
                                 pending.model(),
                                 pending.status().word(),
                                 Words.count(pending.progress().states(), "state")));
-            case Result.Unanswered unanswered ->
+            case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());
+                report.addCounterexamples(unanswered.counterexamples());
+            }
         }
         return report.lines.stream().map(Printable::line).collect(Collectors.joining("\n"));
     }
@@ -69,25 +72,17 @@ public final class TextReport {
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
+        for (PropertyResult property : result.failedProperties()) {
+            lines.add("");
+            lines.add("  " + VerdictText.of(property));
+        }
         addCounterexamples(result.counterexamples());
         addWarnings(result.warnings());
     }
 
     private void addCounterexamples(List<Counterexample> counterexamples) {
-        List<Counterexample> shortestFirst = counterexamples.stream()
-                .sorted(Comparator.comparingInt(
-                        counterexample -> counterexample.trace().size()))
-                .toList();
-        shortestFirst.stream().limit(TOLD_COUNTEREXAMPLES).forEach(counterexample -> {
-            lines.add("");
-            lines.add("  " + CounterexampleText.heading(counterexample) + ":");
-            CounterexampleText.lines(model.get(), counterexample).forEach(line -> lines.add("    " + line));
-        });
-        if (shortestFirst.size() > TOLD_COUNTEREXAMPLES) {
-            lines.add("");
-            lines.add("  " + Words.count(shortestFirst.size() - TOLD_COUNTEREXAMPLES, "more counterexample")
-                    + ": write them with --traces DIR and read them with replay.");
-        }
+        CounterexampleText.tell(counterexamples, TOLD_COUNTEREXAMPLES, playback)
+                .forEach(line -> lines.add(line.isEmpty() ? line : "  " + line));
     }
 
     private void addWarnings(List<Warning> warnings) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 
 /** Puts what was found into a few words. */
@@ -15,8 +16,22 @@ public final class VerdictText {
         return switch (result) {
             case Result.Complete complete -> complete.counterexamples();
             case Result.Stopped stopped -> List.of(stopped.counterexample());
-            case Result.Pending _, Result.Unanswered _ -> List.of();
+            case Result.Unanswered unanswered -> unanswered.counterexamples();
+            case Result.Pending _ -> List.of();
         };
+    }
+
+    /** Whether a result is complete, and nothing was found. */
+    public static boolean isClean(Result result) {
+        return result instanceof Result.Complete complete
+                && complete.counterexamples().isEmpty()
+                && complete.failedProperties().isEmpty();
+    }
+
+    static String of(PropertyResult property) {
+        return property.holds()
+                ? "holds"
+                : property.location() + ": " + property.name() + " fails: " + property.message();
     }
 
     static String of(ConfigurationResult configuration) {
@@ -48,6 +63,7 @@ public final class VerdictText {
         if (violations > 0) {
             findings.add("INVARIANT VIOLATED in " + violations + ofAll);
         }
+        result.failedProperties().forEach(property -> findings.add("PROPERTY " + property.name() + " FAILS"));
         return findings.isEmpty() ? "ok, no deadlock and no violated invariant" : String.join(", ", findings);
     }
 }

@@ -1,20 +1,21 @@
 package org.reachline.check.job;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.reachline.check.Answer;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
+import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
 /**
@@ -28,14 +29,15 @@ final class Agenda {
     private final Model model;
     private final KeepGroups groups;
     private final Interpreter interpreter;
-    private final Routes routes;
+    private final BuiltInProperties properties;
+    private final TraceBudget traces = new TraceBudget();
+    private final Confirmations confirmations;
 
     /** By their entries, like everything else here that names a task. */
     private final Map<Set<Integer>, PartAnswer> answers = new LinkedHashMap<>();
 
     private final Map<Set<Integer>, String> failures = new LinkedHashMap<>();
     private final Set<Set<Integer>> narrowed = new HashSet<>();
-    private final Set<Integer> probed = new HashSet<>();
     private final BitSet neverTaken = new BitSet();
 
     /** Complete answers whose unmet exits are not ruled out yet, because their groups may have further entries. */
@@ -47,11 +49,12 @@ final class Agenda {
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
-    Agenda(Model model) {
-        this.model = model;
+    Agenda(BuiltInProperties properties) {
+        this.properties = properties;
+        model = properties.watchedModel();
         groups = new KeepGroups(model);
         interpreter = new Interpreter(model);
-        routes = new Routes(model);
+        confirmations = new Confirmations(model, groups, interpreter, traces);
         possible = groups.possibleEntries(neverTaken);
     }
 
@@ -59,41 +62,61 @@ final class Agenda {
         return ModelPart.cut(model, groups, entries);
     }
 
-    Counterexamples counterexamples() {
-        return new Counterexamples(model, interpreter, routes);
+    /** Replays and names some findings, whose entries are confirmed. */
+    Map<Goal, Counterexample> counterexamples(List<Witness> findings) {
+        Routes routes =
+                confirmations.routesTo(findings.stream().map(Witness::entry).toList());
+        return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings);
     }
 
-    void answered(PartAnswer answer) {
-        answers.put(answer.part().entries(), answer);
-        answer.exits().forEach(routes::add);
-        if (answer.complete() && !unmetExits(answer).isEmpty()) {
-            withUnmetExits.add(answer);
-        }
+    /** Notes that a part's answer is not stored, and so will take a while. */
+    void awaits(ModelPart part) {
+        confirmations.awaits(part.entries());
     }
 
-    void failed(ModelPart part, String error) {
+    void answered(ModelPart part, Answer answer) {
+        add(part.lift(answer, traces));
+    }
+
+    void failed(ModelPart part, String error, List<Witness> found) {
         failures.put(part.entries(), error);
+        add(part.lift(found, traces));
     }
 
-    /** Returns the error of a task that the model is known to contain. */
-    Optional<String> error() {
+    /**
+     * Returns the error of a task that the model is known to contain. Unless the job is stuck, the error waits for the
+     * answers of the tasks that lead there, so that their findings are reported with it.
+     */
+    Optional<String> error(boolean stuck) {
         return failures.entrySet().stream()
-                .filter(failure -> routes.confirmed().containsAll(failure.getKey()))
+                .filter(failure -> stuck
+                        ? confirmations.entries().containsAll(failure.getKey())
+                        : confirmations.areSettled(failure.getKey()))
                 .map(Map.Entry::getValue)
                 .findFirst();
     }
 
-    /** Returns a deadlock or violation that is known to be reachable. */
-    Optional<Witness> finding() {
+    /** Returns the deadlocks and violations that are known to be reachable, some perhaps several times. */
+    List<Witness> findings() {
         return answers.values().stream()
                 .flatMap(PartAnswer::findings)
-                .filter(finding -> routes.confirmed().contains(finding.entry()))
-                .findFirst();
+                .filter(finding -> confirmations.entries().contains(finding.entry()))
+                .toList();
+    }
+
+    /** Returns further findings, from a brief search of the groups that have no complete answer. */
+    List<Witness> searchUnanswered() {
+        List<Integer> entries = groups.byGroup(confirmations.entries()).values().stream()
+                .filter(ofGroup -> !isAnswered(ofGroup))
+                .flatMap(Set::stream)
+                .toList();
+        return new FindingSearch(model, interpreter, traces).search(entries);
     }
 
     /** Returns the answers that together cover exactly the model's state graph, once there are such. */
     Optional<List<PartAnswer>> cover() {
-        Collection<Set<Integer>> entered = groups.byGroup(routes.confirmed()).values();
+        Collection<Set<Integer>> entered =
+                groups.byGroup(confirmations.entries()).values();
         return entered.stream().allMatch(this::isAnswered)
                 ? Optional.of(entered.stream().map(answers::get).toList())
                 : Optional.empty();
@@ -102,24 +125,31 @@ final class Agenda {
     /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
     List<Item> plan() {
         ruleOutExits();
-        while (probeOne()) {
-            // A probe may have confirmed entries that call for another.
-        }
+        confirmations.probe(possible);
         List<Item> items = items();
         if (items.stream().noneMatch(Item::needed)) {
-            narrowed.addAll(groups.byGroup(routes.confirmed()).values());
+            narrowed.addAll(groups.byGroup(confirmations.entries()).values());
             items = items();
         }
         return items;
     }
 
+    private void add(PartAnswer answer) {
+        answers.put(answer.part().entries(), answer);
+        confirmations.stopsAwaiting(answer.part().entries());
+        answer.exits().forEach(confirmations::add);
+        if (answer.complete() && !unmetExits(answer).isEmpty()) {
+            withUnmetExits.add(answer);
+        }
+    }
+
     private List<Item> items() {
-        Map<Integer, Set<Integer>> confirmed = groups.byGroup(routes.confirmed());
+        Map<Integer, Set<Integer>> confirmed = groups.byGroup(confirmations.entries());
         List<Item> items = new ArrayList<>();
         possible.forEach((group, hoped) -> {
             Set<Integer> certain = confirmed.getOrDefault(group, Set.of());
             Set<Integer> entries = narrowed.contains(certain) && !isAnswered(certain) ? certain : hoped;
-            if (!answers.containsKey(entries) && !failures.containsKey(entries)) {
+            if (!answers.containsKey(entries)) {
                 items.add(new Item(entries, entries.equals(certain)));
             }
         });
@@ -134,35 +164,24 @@ final class Agenda {
 
     /** An exit that was not met from all the entries that its group may have is never taken, which rules out more. */
     private void ruleOutExits() {
-        for (Iterator<PartAnswer> next = withUnmetExits.iterator(); next.hasNext(); ) {
-            PartAnswer answer = next.next();
-            Set<Integer> entries =
-                    possible.get(groups.of(answer.part().configurations().getFirst()));
-            if (entries == null || answer.part().entries().containsAll(entries)) {
-                next.remove();
-                unmetExits(answer).forEach(neverTaken::set);
-                possible = groups.possibleEntries(neverTaken);
-                next = withUnmetExits.iterator();
-            }
+        while (withUnmetExits.removeIf(this::rulesOutExits)) {
+            possible = groups.possibleEntries(neverTaken);
         }
+    }
+
+    private boolean rulesOutExits(PartAnswer answer) {
+        Set<Integer> entries =
+                possible.get(groups.of(answer.part().configurations().getFirst()));
+        boolean coversGroup = entries == null || answer.part().entries().containsAll(entries);
+        if (coversGroup) {
+            unmetExits(answer).forEach(neverTaken::set);
+        }
+        return coversGroup;
     }
 
     private Set<Integer> unmetExits(PartAnswer answer) {
         Set<Integer> unmet = groups.exitsFrom(answer.part().configurations());
         answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
         return unmet;
-    }
-
-    /** Probes from a confirmed entry of a group that has unconfirmed ones too. Returns false if none is left. */
-    private boolean probeOne() {
-        for (int entry : routes.confirmed()) {
-            if (!routes.confirmed().containsAll(requireNonNull(possible.get(groups.of(entry)))) && probed.add(entry)) {
-                Set<Integer> wanted = groups.exitsFrom(groups.closureWithinGroup(Set.of(entry)));
-                wanted.removeIf(index -> routes.confirmed().contains(groups.target(index)));
-                new ExitProbe(model, groups, interpreter).search(entry, wanted).forEach(routes::add);
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -1,55 +1,124 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.model.Configuration;
 import org.reachline.model.Model;
-import org.reachline.model.Move;
-import org.reachline.model.Switch;
-import org.reachline.model.Transition;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
-/** Turns witnesses into counterexamples, but only after the plain interpreter has replayed them. */
-record Counterexamples(Model model, Interpreter interpreter, Routes routes) {
-    /** Throws {@link IllegalStateException} if the path is none, or does not end as the witness claims. */
-    Counterexample of(Witness finding) {
-        Witness whole = routes.fromStart(finding);
-        new Witnesses(model, interpreter).verify(whole);
-        Goal goal = finding.goal();
-        Configuration configuration = model.configurations().get(goal.configuration());
-        boolean deadlock = goal.kind() == Goal.Kind.DEADLOCK;
-        return new Counterexample(
-                deadlock ? Counterexample.Kind.DEADLOCK : Counterexample.Kind.INVARIANT,
-                deadlock ? null : configuration.invariants().get(goal.index()).name(),
-                configuration.name(),
-                name(whole.moves()));
+/**
+ * Turns witnesses into the counterexamples of one result, but only after the plain interpreter has replayed them. The
+ * shortest keep their traces, up to the limits of a result. Use once.
+ *
+ * <p>An exit keeps nothing, so it leads to the declared marking from which the next witness starts. Each witness is
+ * therefore replayed on its own and once, however many counterexamples pass through it.
+ */
+final class Counterexamples {
+    private static final long MAX_CHARACTERS = 16_000_000;
+    private static final String LEFT_OUT = String.format(
+            Locale.ROOT,
+            "the trace is left out, since those of one result may have %,d steps and %,d characters of names in all",
+            Witness.MAX_MOVES,
+            MAX_CHARACTERS);
+
+    private final Model model;
+    private final Witnesses witnesses;
+    private final BuiltInProperties properties;
+    private final Map<Integer, Witness> lastExits;
+    private final Map<Integer, Trace> tracesToEntries = new HashMap<>();
+
+    Counterexamples(Witnesses witnesses, BuiltInProperties properties, Routes routes) {
+        this.witnesses = witnesses;
+        this.properties = properties;
+        model = witnesses.model();
+        lastExits = routes.lastExits();
+        tracesToEntries.put(model.initial(), Trace.EMPTY);
     }
 
-    private List<Counterexample.Entry> name(List<Move> moves) {
-        List<Counterexample.Entry> trace = new ArrayList<>();
-        int current = model.initial();
-        for (Move move : moves) {
-            switch (move) {
-                case Move.Fire(long delay, List<Integer> step) -> {
-                    List<Transition> transitions =
-                            model.configurations().get(current).transitions();
-                    List<String> names = step.stream()
-                            .map(index -> transitions.get(index).name())
-                            .sorted()
-                            .toList();
-                    trace.add(new Counterexample.Entry(delay, names, null));
-                }
-                case Move.Reconfigure(long delay, int index) -> {
-                    Switch change = model.switches().get(index);
-                    trace.add(new Counterexample.Entry(delay, null, change.name()));
-                    current = change.target();
-                }
+    /**
+     * Returns a counterexample for each goal of some findings, whose entries are confirmed. They are in the order of
+     * their configurations, in each with the deadlock first and then the violations by name.
+     *
+     * @throws IllegalStateException if a path is none, or does not end as its witness claims
+     */
+    Map<Goal, Counterexample> of(List<Witness> findings) {
+        List<Map.Entry<Goal, Trace>> traces = new ArrayList<>();
+        findings.forEach(finding -> traces.add(Map.entry(finding.goal(), extend(traceTo(finding.entry()), finding))));
+        Comparator<Goal> reported = Comparator.comparingInt(Goal::configuration)
+                .thenComparing(Goal::kind)
+                .thenComparing(this::invariantName)
+                .thenComparingInt(Goal::index);
+        traces.sort(Comparator.<Map.Entry<Goal, Trace>>comparingLong(
+                        entry -> entry.getValue().length())
+                .thenComparing(Map.Entry::getKey, reported));
+        Map<Goal, Counterexample> found = new TreeMap<>(reported);
+        long length = 0;
+        long characters = 0;
+        for (Map.Entry<Goal, Trace> entry : traces) {
+            if (!found.containsKey(entry.getKey())) {
+                length += entry.getValue().length();
+                characters += entry.getValue().characters();
+                boolean fits = length <= Witness.MAX_MOVES && characters <= MAX_CHARACTERS;
+                found.put(
+                        entry.getKey(),
+                        name(entry.getKey(), fits ? entry.getValue().entries() : null));
             }
         }
+        return found;
+    }
+
+    private Counterexample name(Goal goal, @Nullable List<Counterexample.Entry> trace) {
+        Counterexample.Kind kind = goal.kind() == Goal.Kind.DEADLOCK
+                ? Counterexample.Kind.DEADLOCK
+                : properties.lossAt(goal).isPresent() ? Counterexample.Kind.PROPERTY : Counterexample.Kind.INVARIANT;
+        return new Counterexample(
+                kind,
+                kind == Counterexample.Kind.INVARIANT ? invariantName(goal) : null,
+                kind == Counterexample.Kind.PROPERTY ? invariantName(goal) : null,
+                model.configurations().get(goal.configuration()).name(),
+                trace == null ? List.of() : trace,
+                trace == null ? LEFT_OUT : null);
+    }
+
+    private String invariantName(Goal goal) {
+        return goal.kind() == Goal.Kind.INVARIANT
+                ? model.configurations()
+                        .get(goal.configuration())
+                        .invariants()
+                        .get(goal.index())
+                        .name()
+                : "";
+    }
+
+    private Trace traceTo(int entry) {
+        Deque<Integer> unknown = new ArrayDeque<>();
+        int known = entry;
+        while (!tracesToEntries.containsKey(known)) {
+            unknown.push(known);
+            known = requireNonNull(lastExits.get(known)).entry();
+        }
+        Trace trace = requireNonNull(tracesToEntries.get(known));
+        for (int next : unknown) {
+            trace = extend(trace, requireNonNull(lastExits.get(next)));
+            tracesToEntries.put(next, trace);
+        }
         return trace;
+    }
+
+    private Trace extend(Trace start, Witness witness) {
+        witnesses.verify(witness);
+        return start.followedBy(witness, model);
     }
 }

@@ -1,11 +1,9 @@
 package org.reachline.check.job;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -15,11 +13,12 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
 
 /**
- * Looks for ways out of a group by a few short random walks. What it finds is certain, and often confirms the group's
- * other entries, which saves answering the group once without them and once with. One instance serves one search.
+ * Looks for ways out of a group by a few short random walks. What it finds is certain, so the entries that it leads to
+ * are confirmed before the group is answered. All the searches of a job share a limit on their work. Not thread-safe.
  */
 final class ExitProbe {
-    private static final int MAX_EDGES = 30_000;
+    private static final long WORK_OF_A_SEARCH = 10_000_000;
+    private static final long WORK_OF_A_JOB = 100_000_000;
     private static final int FIRST_WALK_STEPS = 32;
     private static final int MAX_WALKS = 16;
 
@@ -29,9 +28,7 @@ final class ExitProbe {
     private final Model model;
     private final KeepGroups groups;
     private final Interpreter interpreter;
-    private final SplittableRandom random = new SplittableRandom(0);
-    private final List<Witness> found = new ArrayList<>();
-    private int edges;
+    private long workLeft = WORK_OF_A_JOB;
 
     ExitProbe(Model model, KeepGroups groups, Interpreter interpreter) {
         this.model = model;
@@ -39,48 +36,66 @@ final class ExitProbe {
         this.interpreter = interpreter;
     }
 
-    /** Returns witnesses for some of the wanted switches. */
-    List<Witness> search(int entry, Set<Integer> wanted) {
-        Set<Integer> missing = new HashSet<>(wanted);
+    /** Returns witnesses for some of the exits that lead from an entry's group to other entries than the known ones. */
+    List<Witness> search(int entry, Set<Integer> known) {
+        if (workLeft <= 0) {
+            return List.of();
+        }
+        List<Integer> configurations = groups.closureWithinGroup(Set.of(entry));
+        Set<Integer> exits = groups.exitsFrom(configurations);
+        workLeft -= (long) FIRST_WALK_STEPS * (configurations.size() + exits.size());
+        exits.removeIf(exit -> known.contains(groups.target(exit)));
+        Search search = new Search(entry, exits);
         try {
-            for (int walk = 1; walk <= MAX_WALKS && !missing.isEmpty(); walk++) {
-                walk(entry, walk * FIRST_WALK_STEPS, missing);
+            for (int walk = 1; walk <= MAX_WALKS && !exits.isEmpty(); walk++) {
+                search.walk(walk * FIRST_WALK_STEPS);
             }
         } catch (NoVerdictException overflowOrOverBudget) {
             // What was found until then still holds.
         }
-        return found;
+        workLeft -= WORK_OF_A_SEARCH - search.budget.workLeft();
+        return search.found;
     }
 
-    private void walk(int entry, int length, Set<Integer> missing) {
-        State state = State.declared(model, entry);
-        List<Move> moves = new ArrayList<>();
-        while (moves.size() < length && !missing.isEmpty()) {
-            List<Edge> steps = new ArrayList<>();
-            List<Edge> switches = new ArrayList<>();
-            int configuration = state.configuration();
-            interpreter.forEachEdge(state, edge -> {
-                if (++edges > MAX_EDGES) {
-                    throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the probe is over");
+    private final class Search {
+        private final int entry;
+        private final Set<Integer> missing;
+        private final SearchBudget budget = new SearchBudget(WORK_OF_A_SEARCH);
+        private final SplittableRandom random = new SplittableRandom(0);
+        private final List<Witness> found = new ArrayList<>();
+
+        Search(int entry, Set<Integer> missing) {
+            this.entry = entry;
+            this.missing = missing;
+        }
+
+        void walk(int length) {
+            State state = State.declared(model, entry);
+            List<Move> moves = new ArrayList<>();
+            while (moves.size() < length && !missing.isEmpty()) {
+                List<Move> steps = new ArrayList<>();
+                List<Move> switches = new ArrayList<>();
+                int configuration = state.configuration();
+                interpreter.forEachEdge(state, edge -> {
+                    budget.spendOnEdge(model.configurations().get(configuration));
+                    if (!(edge.move() instanceof Move.Reconfigure(long _, int index))) {
+                        steps.add(edge.move());
+                    } else if (!groups.leavesGroup(index)) {
+                        switches.add(edge.move());
+                    } else if (missing.remove(index)) {
+                        found.add(
+                                new Witness(new Goal(Goal.Kind.EXIT, configuration, index), entry, List.copyOf(moves)));
+                    }
+                });
+                List<Move> choices = steps.isEmpty() || (!switches.isEmpty() && random.nextInt(STEPS_PER_SWITCH) == 0)
+                        ? switches
+                        : steps;
+                if (choices.isEmpty()) {
+                    return;
                 }
-                if (!(edge.move() instanceof Move.Reconfigure change)) {
-                    steps.add(edge);
-                } else if (!groups.leavesGroup(change.switchIndex())) {
-                    switches.add(edge);
-                } else if (missing.remove(change.switchIndex())) {
-                    found.add(new Witness(
-                            new Goal(Goal.Kind.EXIT, configuration, change.switchIndex()), entry, List.copyOf(moves)));
-                }
-            });
-            List<Edge> choices = steps.isEmpty() || (!switches.isEmpty() && random.nextInt(STEPS_PER_SWITCH) == 0)
-                    ? switches
-                    : steps;
-            if (choices.isEmpty()) {
-                return;
+                moves.add(choices.get(random.nextInt(choices.size())));
+                state = interpreter.follow(state, moves.getLast()).orElseThrow();
             }
-            Edge taken = choices.get(random.nextInt(choices.size()));
-            moves.add(taken.move());
-            state = taken.target();
         }
     }
 }

@@ -3,7 +3,10 @@ package org.reachline.check.job;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
@@ -21,6 +25,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.language.ParsedModel;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
 import org.reachline.task.Progress;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
@@ -30,13 +35,18 @@ import org.reachline.task.Work;
  * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
  */
 final class JobDriver implements Job {
+    /** Limits the tasks and the replies that one job has others hold for it. */
+    private static final int MAX_TASKS_UNDER_WAY = 1024;
+
     private final JobLabel label;
     private final ParsedModel parsed;
     private final CheckOptions options;
     private final TaskRunner runner;
     private final Executor steps;
     private final AtomicInteger queuedSteps = new AtomicInteger();
+    private final BuiltInProperties properties;
     private final Agenda agenda;
+    private final Set<TaskRun> confirmed = Sets.newIdentityHashSet();
 
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
@@ -52,7 +62,8 @@ final class JobDriver implements Job {
         this.options = options;
         this.runner = runner;
         steps = MoreExecutors.newSequentialExecutor(executor);
-        agenda = new Agenda(parsed.model());
+        properties = new BuiltInProperties(parsed);
+        agenda = new Agenda(properties);
     }
 
     static JobDriver start(
@@ -99,7 +110,11 @@ final class JobDriver implements Job {
                 }
                 if (last && !result.isDone()) {
                     List<Agenda.Item> items = agenda.plan();
-                    conclude().ifPresentOrElse(this::finish, () -> pursue(items));
+                    boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
+                    conclude(stuck)
+                            .ifPresentOrElse(
+                                    this::finish,
+                                    () -> pursue(items.subList(0, Math.min(items.size(), MAX_TASKS_UNDER_WAY))));
                 }
             } catch (RuntimeException | Error failure) {
                 ranOutOfHeap = failure instanceof OutOfMemoryError;
@@ -108,13 +123,37 @@ final class JobDriver implements Job {
         });
     }
 
-    private Optional<Result> conclude() {
-        Optional<Witness> finding = options.failFast() ? agenda.finding() : Optional.empty();
-        return finding.<Result>map(found -> new Result.Stopped(
-                        label.model(), label.job(), agenda.counterexamples().of(found), label.timed(work)))
-                .or(() -> agenda.error().map(error -> label.unanswered(Status.FAILED, error)))
-                .or(() -> agenda.cover()
-                        .map(answers -> new Verdicts(parsed, answers, agenda.counterexamples()).result(label, work)));
+    private Optional<Result> conclude(boolean stuck) {
+        List<Witness> findings = options.failFast() ? agenda.findings() : List.of();
+        if (!findings.isEmpty()) {
+            return Optional.of(stopped(findings.getFirst()));
+        }
+        return agenda.error(stuck)
+                .map(this::failed)
+                .or(() -> stuck ? agenda.cover().map(this::complete) : Optional.empty());
+    }
+
+    private Result stopped(Witness finding) {
+        Counterexample found = Iterables.getOnlyElement(
+                agenda.counterexamples(List.of(finding)).values());
+        return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
+    }
+
+    private Result failed(String error) {
+        List<Witness> findings = new ArrayList<>(agenda.findings());
+        findings.addAll(agenda.searchUnanswered());
+        if (options.failFast() && !findings.isEmpty()) {
+            return stopped(findings.getFirst());
+        }
+        List<Counterexample> found =
+                List.copyOf(agenda.counterexamples(findings).values());
+        return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, found);
+    }
+
+    private Result complete(List<PartAnswer> answers) {
+        Map<Goal, Counterexample> found = agenda.counterexamples(
+                answers.stream().flatMap(PartAnswer::findings).toList());
+        return new Verdicts(parsed, answers, found).result(label, work, properties.judge(found));
     }
 
     private void pursue(List<Agenda.Item> items) {
@@ -127,7 +166,7 @@ final class JobDriver implements Job {
             if (run == null) {
                 run = launch(agenda.cut(item.entries()));
             }
-            if (item.needed()) {
+            if (item.needed() && confirmed.add(run)) {
                 run.confirm();
             }
         }
@@ -141,11 +180,18 @@ final class JobDriver implements Job {
                     if (!underWay.remove(part.entries(), run)) {
                         return;
                     }
+                    confirmed.remove(run);
                     if (failure == null) {
                         work = work.plus(answer.outcome().work());
-                        agenda.answered(part.lift(answer));
+                        agenda.answered(part, answer);
                     } else {
-                        agenda.failed(part, describe(part, failure));
+                        agenda.failed(part, describe(part, failure), Failures.witnesses(failure));
+                    }
+                }));
+        var _ = run.missedStore()
+                .thenRun(() -> step(() -> {
+                    if (!run.answer().isDone()) {
+                        agenda.awaits(part);
                     }
                 }));
         return run;
@@ -165,6 +211,8 @@ final class JobDriver implements Job {
     }
 
     private void drop(Set<Integer> entries) {
-        requireNonNull(underWay.remove(entries)).cancel();
+        TaskRun run = requireNonNull(underWay.remove(entries));
+        confirmed.remove(run);
+        run.cancel();
     }
 }

@@ -1,7 +1,6 @@
 package org.reachline.check.job;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,30 +13,30 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
+import org.reachline.ordering.DisjointSets;
 
 /** A model's configurations in groups: those that switches with {@code keep} join are answered together. Immutable. */
 final class KeepGroups {
     private final Model model;
 
     /** For each configuration, the indexes of the switches from it. */
-    private final List<List<Integer>> switchesFrom = new ArrayList<>();
+    private final List<List<Integer>> switchesFrom;
 
     /** For each configuration, the one that names its group. */
     private final int[] groups;
 
     KeepGroups(Model model) {
         this.model = model;
-        model.configurations().forEach(_ -> switchesFrom.add(new ArrayList<>()));
-        groups = IntStream.range(0, model.configurations().size()).toArray();
-        for (int index = 0; index < model.switches().size(); index++) {
-            Switch change = model.switches().get(index);
-            switchesFrom.get(change.source()).add(index);
-            if (!change.kept().isEmpty() && leavesGroup(index)) {
-                int absorbed = of(change.target());
-                int absorbing = of(change.source());
-                Arrays.setAll(groups, member -> of(member) == absorbed ? absorbing : of(member));
+        switchesFrom = model.switchesBySource();
+        DisjointSets joined = new DisjointSets(model.configurations().size());
+        for (Switch change : model.switches()) {
+            if (!change.kept().isEmpty()) {
+                joined.join(change.source(), change.target());
             }
         }
+        groups = IntStream.range(0, model.configurations().size())
+                .map(joined::leastWith)
+                .toArray();
     }
 
     int of(int configuration) {

@@ -1,12 +1,19 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
+import org.reachline.check.Reuse;
+import org.reachline.compose.ComponentUse;
+import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Switch;
@@ -26,30 +33,68 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
     static ModelPart cut(Model model, KeepGroups groups, Set<Integer> entries) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
+        Map<Integer, Integer> positions = new HashMap<>();
+        configurations.forEach(configuration -> positions.put(configuration, positions.size()));
         List<Switch> cutSwitches = new ArrayList<>();
         for (int index : switches) {
             Switch change = model.switches().get(index);
-            int source = configurations.indexOf(change.source());
-            int target = groups.leavesGroup(index) ? Switch.OUTSIDE : configurations.indexOf(change.target());
+            int source = requireNonNull(positions.get(change.source()));
+            int target = groups.leavesGroup(index) ? Switch.OUTSIDE : requireNonNull(positions.get(change.target()));
             cutSwitches.add(
                     new Switch(change.name(), source, target, change.guard(), change.kept(), change.location()));
         }
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
-        Task task = new Task(cut, entries.stream().map(configurations::indexOf).toList());
+        Task task = new Task(cut, entries.stream().map(positions::get).toList());
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 
     /** Turns an answer to the canonical task into the model's terms. */
-    PartAnswer lift(Answer answer) {
+    PartAnswer lift(Answer answer, TraceBudget traces) {
         Outcome outcome = canonical.restore(answer.outcome());
         Map<Integer, Share> shares = new HashMap<>();
-        outcome.shares().forEach(share -> shares.put(configurations.get(shares.size()), share));
-        return new PartAnswer(
-                this,
-                answer,
-                shares,
-                outcome.witnesses().stream().map(this::lift).toList());
+        Map<Integer, Reuse> reuse = new HashMap<>();
+        for (int index = 0; outcome.complete() && index < configurations.size(); index++) {
+            shares.put(configurations.get(index), outcome.shares().get(index));
+            reuse.put(configurations.get(index), reuse(answer, index));
+        }
+        return new PartAnswer(this, shares, reuse, lift(outcome.witnesses().stream(), traces));
+    }
+
+    /** Turns what was found in the canonical task, which has no answer, into the model's terms. */
+    PartAnswer lift(List<Witness> found, TraceBudget traces) {
+        return new PartAnswer(this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces));
+    }
+
+    private Reuse reuse(Answer answer, int configuration) {
+        if (answer.components().isEmpty() && answer.changed().isEmpty()) {
+            return new Reuse(answer.source(), List.of(), List.of(), List.of());
+        }
+        Map<String, Instance> instances = canonical.instancesByDecodedPath(configuration);
+        return new Reuse(
+                answer.source(),
+                names(spaces(answer, false), instances, Instance::path),
+                names(spaces(answer, true), instances, Instance::path),
+                names(answer.changed().stream(), instances, Instance::module));
+    }
+
+    private static Stream<String> spaces(Answer answer, boolean built) {
+        return answer.components().stream().filter(use -> use.built() == built).map(ComponentUse::instance);
+    }
+
+    private static List<String> names(
+            Stream<String> decodedPaths, Map<String, Instance> instances, Function<Instance, String> name) {
+        return decodedPaths
+                .filter(instances::containsKey)
+                .map(instances::get)
+                .map(name)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private List<Witness> lift(Stream<Witness> witnesses, TraceBudget traces) {
+        return witnesses.map(traces::admit).map(this::lift).toList();
     }
 
     private Witness lift(Witness witness) {

@@ -1,18 +1,18 @@
 package org.reachline.check.job;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayDeque;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import org.reachline.model.Model;
-import org.reachline.model.Move;
 import org.reachline.task.Witness;
 
 /**
@@ -21,46 +21,67 @@ import org.reachline.task.Witness;
  */
 final class Routes {
     private final Model model;
-    private final Map<Integer, List<Witness>> exitsByEntry = new HashMap<>();
+    private final ListMultimap<Integer, Witness> exitsByEntry = ArrayListMultimap.create();
+    private final Set<Integer> confirmed = new LinkedHashSet<>();
 
-    /** The last link of the shortest known route to each confirmed entry but the initial one. */
-    private final Map<Integer, Witness> lastLinks = new HashMap<>();
-
-    private final Map<Integer, Integer> lengths = new LinkedHashMap<>();
+    /** A route to the target of its last exit. */
+    private record Route(long length, Witness lastExit) {}
 
     Routes(Model model) {
         this.model = model;
-        lengths.put(model.initial(), 0);
+        confirmed.add(model.initial());
     }
 
     Set<Integer> confirmed() {
-        return Collections.unmodifiableSet(lengths.keySet());
+        return Collections.unmodifiableSet(confirmed);
     }
 
-    void add(Witness exit) {
-        exitsByEntry.computeIfAbsent(exit.entry(), _ -> new ArrayList<>()).add(exit);
-        Deque<Witness> pending = new ArrayDeque<>(List.of(exit));
-        while (!pending.isEmpty()) {
-            Witness link = pending.remove();
-            int target = model.switches().get(link.goal().index()).target();
-            Integer lead = lengths.get(link.entry());
-            if (lead != null && lead + link.moves().size() + 1 < lengths.getOrDefault(target, Integer.MAX_VALUE)) {
-                lengths.put(target, lead + link.moves().size() + 1);
-                lastLinks.put(target, link);
-                pending.addAll(exitsByEntry.getOrDefault(target, List.of()));
+    /** Takes in an exit witness, and returns the entries that only now are confirmed. */
+    List<Integer> add(Witness exit) {
+        exitsByEntry.put(exit.entry(), exit);
+        List<Integer> reached = new ArrayList<>();
+        if (confirmed.contains(exit.entry()) && confirmed.add(target(exit))) {
+            reached.add(target(exit));
+        }
+        for (int next = 0; next < reached.size(); next++) {
+            for (Witness further : exitsByEntry.get(reached.get(next))) {
+                if (confirmed.add(target(further))) {
+                    reached.add(target(further));
+                }
             }
         }
+        return reached;
     }
 
-    /** Extends a witness whose entry is confirmed back to the initial state. */
-    Witness fromStart(Witness witness) {
-        Deque<Move> moves = new ArrayDeque<>(witness.moves());
-        for (int entry = witness.entry(); entry != model.initial(); ) {
-            Witness link = requireNonNull(lastLinks.get(entry));
-            moves.addFirst(new Move.Reconfigure(0, link.goal().index()));
-            link.moves().reversed().forEach(moves::addFirst);
-            entry = link.entry();
+    /** Returns the last exit of the shortest route to each confirmed entry but the initial one, nearest first. */
+    Map<Integer, Witness> lastExits() {
+        Map<Integer, Witness> lastExits = new LinkedHashMap<>();
+        Queue<Route> pending = new PriorityQueue<>(Comparator.comparingLong(Route::length)
+                .thenComparingInt(route -> route.lastExit().goal().index()));
+        extend(model.initial(), 0, pending);
+        while (!pending.isEmpty()) {
+            Route route = pending.remove();
+            int target = target(route.lastExit());
+            if (target != model.initial() && lastExits.putIfAbsent(target, route.lastExit()) == null) {
+                extend(target, route.length(), pending);
+            }
         }
-        return new Witness(witness.goal(), model.initial(), List.copyOf(moves));
+        return lastExits;
+    }
+
+    private void extend(int entry, long length, Queue<Route> pending) {
+        for (Witness exit : exitsByEntry.get(entry)) {
+            pending.add(new Route(
+                    length
+                            + 1
+                            + (exit.traceLeftOut()
+                                    ? Witness.MAX_MOVES
+                                    : exit.moves().size()),
+                    exit));
+        }
+    }
+
+    private int target(Witness exit) {
+        return model.switches().get(exit.goal().index()).target();
     }
 }

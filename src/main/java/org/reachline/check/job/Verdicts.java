@@ -2,18 +2,21 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.language.ParsedModel;
+import org.reachline.task.Goal;
 import org.reachline.task.Share;
 import org.reachline.task.Work;
 import org.reachline.warning.Warnings;
@@ -27,8 +30,14 @@ final class Verdicts {
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
-    Verdicts(ParsedModel parsed, List<PartAnswer> answers, Counterexamples counterexamples) {
+    Verdicts(ParsedModel parsed, List<PartAnswer> answers, Map<Goal, Counterexample> counterexamples) {
         this.parsed = parsed;
+        ListMultimap<Integer, Counterexample> found = ArrayListMultimap.create();
+        counterexamples.forEach((goal, counterexample) -> {
+            if (counterexample.kind() != Counterexample.Kind.PROPERTY) {
+                found.put(goal.configuration(), counterexample);
+            }
+        });
         Map<Integer, PartAnswer> byConfiguration = new HashMap<>();
         answers.forEach(answer -> answer.shares().keySet().forEach(index -> byConfiguration.put(index, answer)));
         cycles = new PartCycles(byConfiguration, answers.size());
@@ -40,12 +49,15 @@ final class Verdicts {
             if (answer == null || share.states().signum() == 0) {
                 add(NEVER_ENTERED, List.of(), Reuse.NEVER_ENTERED);
             } else {
-                add(share, found(answer, index, counterexamples), answer.reuse(index));
+                add(
+                        share,
+                        List.copyOf(found.get(index)),
+                        requireNonNull(answer.reuse().get(index)));
             }
         }
     }
 
-    Result.Complete result(JobLabel label, Work work) {
+    Result.Complete result(JobLabel label, Work work, List<PropertyResult> properties) {
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),
@@ -54,18 +66,9 @@ final class Verdicts {
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),
                 configurations,
+                properties,
                 Warnings.of(parsed, shares, cycles),
                 label.timed(work));
-    }
-
-    /** Returns the deadlock first, and then the violations by name. */
-    private static List<Counterexample> found(PartAnswer answer, int configuration, Counterexamples counterexamples) {
-        return answer.findings()
-                .filter(finding -> finding.goal().configuration() == configuration)
-                .map(counterexamples::of)
-                .sorted(Comparator.comparing(
-                        Counterexample::invariant, Comparator.nullsFirst(Comparator.naturalOrder())))
-                .toList();
     }
 
     private void add(Share share, List<Counterexample> found, Reuse reuse) {

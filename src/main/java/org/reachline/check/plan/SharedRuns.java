@@ -91,6 +91,11 @@ public final class SharedRuns implements TaskRunner {
         }
 
         @Override
+        public CompletableFuture<Void> missedStore() {
+            return shared.run().missedStore();
+        }
+
+        @Override
         public void confirm() {
             shared.run().confirm();
         }

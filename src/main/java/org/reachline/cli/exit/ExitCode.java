@@ -14,7 +14,7 @@ public final class ExitCode {
 
     public static int of(Result result) {
         return switch (result.status()) {
-            case COMPLETE, STOPPED -> VerdictText.counterexamples(result).isEmpty() ? CLEAN : FOUND;
+            case COMPLETE, STOPPED -> VerdictText.isClean(result) ? CLEAN : FOUND;
             case INVALID -> BAD_INPUT;
             case QUEUED, RUNNING, REFUSED, FAILED, CANCELLED -> NO_VERDICT;
         };

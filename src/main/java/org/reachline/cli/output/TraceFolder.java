@@ -27,7 +27,14 @@ final class TraceFolder {
     void write(Result result) throws IOException {
         String model = result.model().replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
         for (Counterexample found : VerdictText.counterexamples(result)) {
-            String finding = found.invariant() == null ? "deadlock" : "invariant-" + found.invariant();
+            if (found.traceLeftOut() != null) {
+                continue;
+            }
+            String finding = switch (found.kind()) {
+                case DEADLOCK -> "deadlock";
+                case INVARIANT -> "invariant-" + found.invariant();
+                case PROPERTY -> "property-" + found.property();
+            };
             String stem = part(model) + "." + part(found.configuration()) + "." + part(finding);
             String name = stem;
             // Some file systems ignore case.

@@ -98,6 +98,7 @@ final class ClusterRunner implements TaskRunner {
 
     private final class RemoteRun implements TaskRun {
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+        private final CompletableFuture<Void> missedStore = new CompletableFuture<>();
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
@@ -111,6 +112,7 @@ final class ClusterRunner implements TaskRunner {
                             fail(failure);
                             return null;
                         });
+                missedStore.complete(null);
             }
         }
 
@@ -124,6 +126,11 @@ final class ClusterRunner implements TaskRunner {
         @Override
         public CompletableFuture<Answer> answer() {
             return answer;
+        }
+
+        @Override
+        public CompletableFuture<Void> missedStore() {
+            return missedStore;
         }
 
         /** Only the leader sees the progress of a cluster's tasks. */

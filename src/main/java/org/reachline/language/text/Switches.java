@@ -24,6 +24,9 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
                 places.add(new Switch.KeptPlace(place, place + shift));
             }
         }
+        if (declared.keepsAll()) {
+            budget.spend(restartedPlaces(source, target), declared.name().location());
+        }
         return new Switch(
                 declared.name().text(),
                 configurations.indexOf(declared.source()),
@@ -50,6 +53,16 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
             }
         }
         return kept.values();
+    }
+
+    /** Counts the places that {@code keep all} passes over for their instance's arguments, which a check watches. */
+    private static long restartedPlaces(Scope source, Scope target) {
+        return source.children.stream()
+                .filter(from -> target.block.instances.has(from.name)
+                        && target.child(from.name).block.equals(from.block)
+                        && !alike(from, target.child(from.name)))
+                .mapToLong(from -> from.endPlace - from.firstPlace)
+                .sum();
     }
 
     private static Scope instanceToKeep(Scope configuration, Name name) {

@@ -20,6 +20,6 @@ public record JobSummary(
         long endedMillis,
         Progress progress,
         List<Verdict> verdicts) {
-    /** What was found in one configuration. */
+    /** What was found in one configuration. {@code violated} also names the properties that fail there. */
     public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
 }

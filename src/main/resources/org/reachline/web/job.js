@@ -7,8 +7,12 @@ export function jobView(root, job, configuration) {
   const path = `jobs/${encodeURIComponent(job)}`;
   return async () => {
     const result = await get(path);
-    const found =
-      result.configurations?.flatMap((row) => row.counterexamples) ?? [result.counterexample].filter(Boolean);
+    const failed = result.properties?.filter((property) => !property.holds) ?? [];
+    const found = [
+      ...(result.configurations?.flatMap((row) => row.counterexamples) ?? result.counterexamples ?? []),
+      ...failed.map((property) => property.counterexample),
+      result.counterexample,
+    ].filter(Boolean);
     root.replaceChildren(
       element("h1", {}, result.model),
       element("p", { className: "quiet" }, `Job ${job}: ${result.status}`),
@@ -17,6 +21,10 @@ export function jobView(root, job, configuration) {
     if (result.progress)
       root.append(tiles([result.progress.states, "states so far"], [result.progress.frontier, "frontier"]));
     if (result.configurations) root.append(totals(result));
+    for (const { name, location, message } of failed) {
+      const place = `${location.file}:${location.line}:${location.column}`;
+      root.append(element("p", { className: "violated" }, `${place}: ${name} fails: ${message}`));
+    }
     if (found.length) root.append(await counterexamples(path, found, configuration));
     if (result.configurations) root.append(element("h2", {}, "Configurations"), configurations(job, result));
     if (result.warnings?.length) {
@@ -49,7 +57,7 @@ function totals({ states, edges, work }) {
 
 async function counterexamples(path, found, configuration) {
   const stage = element("div");
-  const options = found.map((one) => new Option(`${one.configuration}: ${one.invariant ?? "deadlock"}`));
+  const options = found.map((one) => new Option(`${one.configuration}: ${one.invariant ?? one.property ?? "deadlock"}`));
   const choice = element("select", { ariaLabel: "Counterexample" }, options);
   const load = async () => {
     const index = choice.selectedIndex;

@@ -48,6 +48,18 @@ class InterpreterTest {
     }
 
     @Test
+    void anyNumberOfTransitionsMayCompete() {
+        String rivals = IntStream.range(0, 6_000)
+                .mapToObj(index -> "transition t@ : p@ -> on go transition u@ : p@ -> on go place p@ = 1\n"
+                        .replace("@", "" + index))
+                .collect(Collectors.joining());
+        Interpreter interpreter = single("place a = 1 transition go : a -> " + rivals, "");
+        assertThat(interpreter.firstEdges(interpreter.initial(), 2))
+                .map(edge -> ((Move.Fire) edge.move()).transitions().size())
+                .containsExactly(6_001, 6_001);
+    }
+
+    @Test
     void forcedTransitionsThatCompeteGiveSeveralStepsAndOneThatCannotJoinIsLost() {
         Interpreter interpreter = single("""
                 place p = 1, q = 1, empty transition start : p ->

@@ -76,6 +76,21 @@ class StructureTest {
                 switch s : Base -> Base when ^z.p | unknown instance
                 configuration C extends Base { remove a } switch s : Base -> C keep ^a | 'C' has no such instance
                 configuration C extends Base { instance a : Cell(2) } switch s : Base -> C keep ^a | differ
+                constant k = 1 constant ^k = 2 | repeated
+                constant ^k = j + 1 constant j = 2 * k | defined through itself: k -> j -> k
+                constant speed = 1 constant k = ^sped | did you mean 'speed'?
+                constant speed = 1 module M { place p = 1 + ^sped } | did you mean 'speed'?
+                constant k = ^1 - 2 | comes to -1
+                constant k = ^65536 * 32768 | comes to 2147483648
+                constant k = ^65536 * 65536 * 65536 * 65536 | too large
+                constant k = ^-1 | never negative
+                module M(n) { place p transition t : ^n * 0 * p -> } configuration C { instance m : M(1) } | at least 1
+                module M(n) { place p = ^n - 2 } configuration C { instance m : M(1) } | comes to -1
+                module M { place p transition t : p ^- > p } | an arrow is '->'
+                module M { place p invariant i : p >= 2 ^- 1 } | formulas only add
+                allow ^never_fire | did you mean 'never_fires'?
+                configuration C { remove invariant ^safe } | 'extends'
+                configuration C extends Base { remove invariant ^save } | did you mean 'safe'?
                 """.lines().map(line -> Arguments.of((Object[]) line.split(" \\| ")));
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
@@ -90,8 +92,14 @@ final class BuiltInProperties {
         String message =
                 "switch %s says 'keep all', but loses the state of an instance whose arguments change; name the instances to keep%s"
                         .formatted(loss.change().name(), others(goals.size()));
+        Counterexample path = requireNonNull(found.get(nearest));
         return new PropertyResult(
-                KeepLoss.PROPERTY, false, found.get(nearest), loss.change().location(), message);
+                KeepLoss.PROPERTY,
+                false,
+                path,
+                path.configuration(),
+                loss.change().location(),
+                message);
     }
 
     private PropertyResult noInvariantDropped() {
@@ -107,7 +115,7 @@ final class BuiltInProperties {
                                 first.configuration(),
                                 first.invariant(),
                                 others(parsed.droppedInvariants().size()));
-        return new PropertyResult(name, false, null, first.location(), message);
+        return new PropertyResult(name, false, null, first.configuration(), first.location(), message);
     }
 
     private static String others(int faults) {

@@ -1,6 +1,8 @@
 package org.reachline.cluster.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.JobSummary;
@@ -16,7 +18,7 @@ public record JobEnding(Status status, Packed verdicts, Packed result) {
     public static JobEnding of(Result result) {
         List<JobSummary.Verdict> verdicts = result instanceof Result.Complete complete
                 ? complete.configurations().stream()
-                        .map(one -> new JobSummary.Verdict(one.name(), one.states(), one.deadlock(), one.violated()))
+                        .map(one -> verdictOn(one, complete))
                         .toList()
                 : List.of();
         JobEnding ending = new JobEnding(result.status(), Packed.ofValue(verdicts), Packed.ofValue(result));
@@ -29,5 +31,13 @@ public record JobEnding(Status status, Packed verdicts, Packed result) {
 
     public int size() {
         return verdicts.size() + result.size();
+    }
+
+    private static JobSummary.Verdict verdictOn(ConfigurationResult configuration, Result.Complete result) {
+        List<String> violated = new ArrayList<>(configuration.violated());
+        result.failedProperties().stream()
+                .filter(property -> configuration.name().equals(property.configuration()))
+                .forEach(property -> violated.add(property.name()));
+        return new JobSummary.Verdict(configuration.name(), configuration.states(), configuration.deadlock(), violated);
     }
 }

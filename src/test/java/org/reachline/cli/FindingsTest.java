@@ -1,0 +1,127 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a user gets for a built-in property, and from a check that ends without a verdict. */
+final class FindingsTest {
+    private static final String WORN_MILL = """
+            module Mill(t) { place idle = 1, busy
+              transition load : idle[5, inf] -> busy  transition done : busy[t, inf] -> idle }
+            module Lamp { place lit = 1  transition blink : lit[1, inf] -> lit }
+            configuration New { instance mill : Mill(30)  instance lamp : Lamp }
+            configuration Worn extends New { instance mill : Mill(45) }
+            initial New
+            switch wear : New -> Worn when %s
+            """;
+    private static final String CHEAP_PRESS = """
+            module Part { place a = 1, b  transition go : a[1, inf] -> b  transition back : b[1, inf] -> a }
+            configuration Base { instance ram : Part  instance curtain : Part
+              invariant safe : ram.a or curtain.a or curtain.b  invariant own : curtain.a or curtain.b }
+            configuration Cheap extends Base { remove curtain %s }
+            initial Base
+            switch retrofit : Base -> Cheap
+            """;
+    private static final String UNBOUNDED_PRESS = """
+            module Press { place open = 1, crushed, parts
+              transition crush : open[1, 2] -> crushed  transition count : open[1, 2] -> open + parts
+              invariant safe : not crushed }
+            configuration C { instance p : Press }
+            """;
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--method=compose", "--no-reuse"})
+    void keepAllThatLosesAPartFailsWithATraceThatReplays(String method) throws IOException {
+        Path traces = folder.resolve("traces");
+        Path junit = folder.resolve("junit.xml");
+        JsonNode result =
+                json(1, WORN_MILL.formatted("mill.busy keep all"), method, "--traces=" + traces, "--junit=" + junit);
+
+        assertThat(result.at("/properties/0/name").asText()).isEqualTo("keep_all_loses_nothing");
+        assertThat(result.get("properties").findValuesAsText("holds")).containsExactly("false", "true");
+        assertThat(result.at("/properties/0/location/line").asInt()).isEqualTo(7);
+        assertThat(result.findValues("violated")).hasSize(2).allMatch(JsonNode::isEmpty);
+        assertThat(Files.readString(junit)).contains("name=\"property keep_all_loses_nothing\"", "failures=\"1\"");
+        try (Stream<Path> files = Files.list(traces)) {
+            assertThat(Run.of(
+                                    "replay",
+                                    folder.resolve("model.tnces"),
+                                    files.findAny().orElseThrow())
+                            .expect(0)
+                            .out())
+                    .contains("switch wear is open, and would restart mill with mill.idle = 0, mill.busy = 1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "mill.idle keep all, 2",
+        "mill.busy keep lamp, 2",
+        "mill.busy, 2",
+        "mill.busy keep all allow keep_all_loses_nothing, 1"
+    })
+    void aSwitchThatLosesNothingOrSaysWhatItMeansPasses(String rest, int judged) throws IOException {
+        assertThat(json(0, WORN_MILL.formatted(rest)).get("properties")).hasSize(judged);
+    }
+
+    @Test
+    void anInvariantThatIsDroppedInPassingFailsWhereTheInstanceIsRemoved() throws IOException {
+        assertThat(check(CHEAP_PRESS.formatted("")).expect(1).out())
+                .contains("PROPERTY no_invariant_dropped FAILS", "model.tnces:4:43", "'remove invariant safe'")
+                .doesNotContain("more like this");
+        check(CHEAP_PRESS.formatted("remove invariant safe")).expect(0);
+        check(CHEAP_PRESS.formatted("invariant safe : ram.a or ram.b")).expect(0);
+        check(CHEAP_PRESS.formatted("") + "allow no_invariant_dropped").expect(0);
+    }
+
+    @Test
+    void allowWaivesOneKindOfWarning() throws IOException {
+        String text = WORN_MILL.formatted("mill.busy and mill.idle") + "module Open { input event e }"
+                + "configuration Loose { instance o : Open }";
+        assertThat(json(0, text).get("warnings").findValuesAsText("kind"))
+                .contains("NEVER_ENTERED", "UNCONNECTED_INPUT");
+        assertThat(json(0, text + " allow never_entered").get("warnings").findValuesAsText("kind"))
+                .containsExactly("UNCONNECTED_INPUT");
+    }
+
+    @Test
+    void anUnboundedModelStillShowsWhatIsWrongWithIt() throws IOException {
+        JsonNode result = json(3, UNBOUNDED_PRESS);
+
+        assertThat(result.get("error").asText()).contains("unbounded");
+        assertThat(result.has("states")).isFalse();
+        assertThat(result.get("counterexamples").findValuesAsText("kind")).containsExactly("deadlock", "invariant");
+        assertThat(result.at("/counterexamples/1/trace").toString()).isEqualTo("[{\"wait\":1,\"fire\":[\"p.crush\"]}]");
+        assertThat(check(UNBOUNDED_PRESS).expect(3).err()).contains("Invariant p.safe violated in C, after 1 step");
+        assertThat(json(1, UNBOUNDED_PRESS, "--fail-fast").get("status").asText())
+                .isEqualTo("stopped");
+    }
+
+    private JsonNode json(int exitCode, String text, String... options) throws IOException {
+        return new ObjectMapper()
+                .readTree(check(text, ObjectArrays.concat("--json", options))
+                        .expect(exitCode)
+                        .out());
+    }
+
+    private Run check(String text, String... options) throws IOException {
+        Path model = Files.writeString(folder.resolve("model.tnces"), text);
+        Object[] command = {"check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), model};
+        return Run.of(ObjectArrays.concat(command, options, Object.class));
+    }
+}

@@ -132,7 +132,7 @@ class CheckCommandTest {
     }
 
     @Test
-    void junitHasACaseForEachConfigurationAndKeepsNamesAsText() throws Exception {
+    void junitHasACaseForEachConfigurationAndPropertyAndKeepsNamesAsText() throws Exception {
         Path odd = folder.resolve("<a&\"b\u0007>.tnces");
         Path junit = folder.resolve("reports/junit.xml");
 
@@ -143,7 +143,7 @@ class CheckCommandTest {
                 .parse(junit.toFile())
                 .getDocumentElement();
         assertThat(Stream.of("tests", "failures", "errors").map(suites::getAttribute))
-                .containsExactly("4", "1", "1");
+                .containsExactly("8", "1", "1");
         assertThat(suites.getElementsByTagName("failure").item(0).getTextContent())
                 .contains("switch derate");
         assertThat(((Element) suites.getElementsByTagName("testsuite").item(2)).getAttribute("name"))

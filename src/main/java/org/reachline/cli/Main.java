@@ -9,10 +9,10 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
 import org.reachline.cli.output.PrintableLog;
+import org.reachline.cluster.Release;
 import org.reachline.concurrent.ThreadFailures;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -97,12 +97,11 @@ public final class Main {
         return new PrintWriter(new FileOutputStream(stream), true, StandardCharsets.UTF_8);
     }
 
-    /** Reads the version from the jar's manifest. */
+    /** Gives picocli the version. */
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"Reachline " + Objects.requireNonNullElse(version, "(development)")};
+            return new String[] {"Reachline " + Release.version()};
         }
     }
 }

@@ -59,7 +59,7 @@ final class NodeCommand implements Callable<Integer> {
         ClusterFile cluster = connection.read();
         Peer self = identity.self(cluster);
         System.getProperties().putIfAbsent(LOG_LEVEL, "info");
-        String listenHost = identity.listenHost(self);
+        String listenHost = identity.listenHost(self, cluster);
         Duration retention =
                 Duration.ofSeconds(Math.round(retentionDays * Duration.ofDays(1).toSeconds()));
         NodeConfig config =

@@ -11,10 +11,28 @@ import org.reachline.transport.Peer;
  * @param progress the sum over the running tasks
  */
 public record ClusterStatus(
-        String leader, List<String> catalog, List<NodeStatus> nodes, Backlog backlog, Progress progress) {
-    /** A node and its load. Its threads may be overbooked for short tasks. */
+        String leader,
+        List<String> catalog,
+        List<NodeStatus> nodes,
+        List<LostNode> lost,
+        Backlog backlog,
+        Progress progress) {
+    /** A node and its load. Short tasks may share a thread, which still counts as one. */
     public record NodeStatus(
-            Peer peer, int threads, int busyThreads, long memoryBytes, long usedMemoryBytes, long freeDiskBytes) {}
+            Peer peer,
+            String release,
+            int threads,
+            int busyThreads,
+            long memoryBytes,
+            long usedMemoryBytes,
+            long freeDiskBytes) {
+        public NodeStatus {
+            busyThreads = Math.min(busyThreads, threads);
+        }
+    }
+
+    /** A node that this leader has given up within the last day, and that has not come back. */
+    public record LostNode(Peer peer, long lostMillis) {}
 
     /** How many jobs and tasks are at each stage. Ended jobs count for as long as they are kept. */
     public record Backlog(int queuedJobs, int runningJobs, int endedJobs, int queuedTasks, int runningTasks) {}

@@ -33,8 +33,8 @@ public final class StatusReport {
     }
 
     private static List<String> nodes(ClusterStatus status) {
-        TextTable table =
-                new TextTable("Node", "Machine", "Address", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
+        TextTable table = new TextTable(
+                "Node", "Machine", "Address", "Release", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
         Set<String> silent = new TreeSet<>(status.catalog());
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             Peer peer = node.peer();
@@ -43,12 +43,18 @@ public final class StatusReport {
                     peer.name(),
                     peer.machine(),
                     peer.host() + ":" + peer.port(),
+                    node.release(),
                     peer.name().equals(status.leader()) ? "leader" : role,
                     node.busyThreads() + " of " + node.threads(),
                     Words.number(node.usedMemoryBytes() >> 20) + " of " + Words.number(node.memoryBytes() >> 20),
                     Words.number(node.freeDiskBytes() >> 20));
         }
-        silent.forEach(name -> table.add(name, "", "", "catalog, DOWN", "", "", ""));
+        for (ClusterStatus.LostNode node : status.lost()) {
+            Peer peer = node.peer();
+            String role = silent.remove(peer.name()) ? "catalog, DOWN" : "LOST";
+            table.add(peer.name(), peer.machine(), peer.host() + ":" + peer.port(), "", role, "", "", "");
+        }
+        silent.forEach(name -> table.add(name, "", "", "", "catalog, DOWN", "", "", ""));
         return table.lines();
     }
 

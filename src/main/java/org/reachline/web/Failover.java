@@ -1,12 +1,12 @@
 package org.reachline.web;
 
 import com.google.common.base.Joiner;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -46,14 +46,12 @@ final class Failover implements AutoCloseable {
                 .build();
     }
 
-    /** Returns where a member serves: over TLS, unless it is on loopback. */
+    /** Returns where a member serves: over TLS, unless it is on loopback. A URI cannot hold every host name. */
     static URI address(Peer member) throws IOException {
-        String scheme = InetAddress.getByName(member.host()).isLoopbackAddress() ? "http" : "https";
-        try {
-            return new URI(scheme, null, member.host(), ClusterFile.apiPort(member), "/", null, null);
-        } catch (URISyntaxException e) {
-            throw new IOException("not a host name: " + member.host(), e);
-        }
+        InetAddress host = InetAddress.getByName(member.host());
+        String scheme = host.isLoopbackAddress() ? "http" : "https";
+        return URI.create(
+                scheme + "://" + HostAndPort.fromParts(host.getHostAddress(), ClusterFile.apiPort(member)) + "/");
     }
 
     /**

@@ -1,9 +1,15 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.cli.option.Identity;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.transport.Peer;
 import picocli.CommandLine;
 
 class NodeCommandTest {
@@ -21,5 +27,16 @@ class NodeCommandTest {
         NodeCommand command = CommandLine.populateCommand(new NodeCommand(), "--data=unused", option);
 
         assertThat(command.warmsUp(host, mebibytes << 20)).isEqualTo(expected);
+    }
+
+    @Test
+    void aMemberWhoseNameMeansLoopbackHereSaysSo() {
+        Peer self = new Peer("alpha", "localhost", 7400, "a");
+        ClusterFile cluster = ClusterFile.create(List.of(self, new Peer("beta", "192.0.2.1", 7400, "b")));
+
+        assertThatThrownBy(() -> new Identity().listenHost(self, cluster))
+                .hasMessageContainingAll("localhost means", "--listen");
+        assertThat(new Identity().listenHost(self, cluster.withCatalog(List.of(self))))
+                .isEqualTo("localhost");
     }
 }

@@ -114,7 +114,7 @@ class WebPageTest {
         open("/#/nodes");
 
         assertThat(find("main:has(.nodes)").getDomProperty("innerText"))
-                .contains(FakeJobs.NODE.name(), "3 of 4", "1.0 GiB of 4.0 GiB", "catalog, down");
+                .contains(FakeJobs.NODE.name(), "4 of 4", "1.0 GiB of 4.0 GiB", "catalog, down");
     }
 
     private static void add(LocalChecker checker, String job, String name, String text) {

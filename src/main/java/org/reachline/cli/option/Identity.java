@@ -2,13 +2,17 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.transport.Peer;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The options that say what a node is called, and where it is reached. */
@@ -49,8 +53,34 @@ public final class Identity {
             description = "Nodes with the same label fail together. Default: the host name.")
     private @Nullable String machine;
 
-    public String listenHost(Peer self) {
-        return Objects.requireNonNullElse(listen, self.host());
+    /**
+     * Returns the address to bind. A host name may mean loopback here and a real address elsewhere, as on Debian. The
+     * node would start and nobody would reach it, so this is refused if the cluster spans machines, and else logged.
+     */
+    public String listenHost(Peer self, ClusterFile cluster) {
+        if (listen != null) {
+            return listen;
+        }
+        if (!InetAddresses.isInetAddress(self.host())) {
+            address(self).filter(InetAddress::isLoopbackAddress).ifPresent(loopback -> {
+                String problem =
+                        "%s means %s on this machine, where other machines cannot reach it: correct /etc/hosts, or give --listen 0.0.0.0"
+                                .formatted(self.host(), loopback.getHostAddress());
+                checkArgument(
+                        cluster.catalog().stream()
+                                .flatMap(member -> address(member).stream())
+                                .allMatch(InetAddress::isLoopbackAddress),
+                        problem);
+                if (!self.host().equals("localhost")) {
+                    LoggerFactory.getLogger(Identity.class).warn(problem);
+                }
+            });
+        }
+        return self.host();
+    }
+
+    private static Optional<InetAddress> address(Peer node) {
+        return Optional.ofNullable(new InetSocketAddress(node.host(), 0).getAddress());
     }
 
     /** A catalog member, known by its name or by its address, takes the rest from the connection file. */

@@ -37,14 +37,16 @@ public final class Desk {
     private final Catalog.Lead catalog;
 
     private final Scheduler scheduler;
+    private final LostNodes lost;
     private final Runnable onAdmission;
 
-    Desk(Lead lead, Catalog.Lead catalog, Scheduler scheduler, Runnable onAdmission) {
+    Desk(Lead lead, Catalog.Lead catalog, Scheduler scheduler, LostNodes lost, Runnable onAdmission) {
         this.lead = lead;
         this.ledger = lead.jobs();
         this.catalog = catalog;
 
         this.scheduler = scheduler;
+        this.lost = lost;
         this.onAdmission = onAdmission;
     }
 
@@ -102,6 +104,7 @@ public final class Desk {
                 lead.self().name(),
                 lead.catalogMembers().get().stream().map(Peer::name).toList(),
                 scheduler.nodes(),
+                lost.list(),
                 scheduler.backlog(),
                 scheduler.progress()));
     }

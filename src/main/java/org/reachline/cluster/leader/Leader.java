@@ -51,10 +51,11 @@ public final class Leader {
                 self, catalog.term(), catalogMembers, environment, jobs, new CheckpointLedger(catalog), meters);
 
         this.scheduler = new Scheduler(lead);
-        this.sessions = new Sessions(lead, scheduler);
-        this.desk = new Desk(lead, catalog, scheduler, () -> changed = true);
+        LostNodes lost = new LostNodes(environment);
+        this.sessions = new Sessions(lead, scheduler, lost);
+        this.desk = new Desk(lead, catalog, scheduler, lost, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();
-        Gauges.register(scheduler, meters);
+        Metrics.register(scheduler, meters);
     }
 
     public Desk desk() {

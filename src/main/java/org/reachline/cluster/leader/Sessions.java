@@ -35,6 +35,7 @@ final class Sessions {
     private final Lead lead;
     private final Environment environment;
     private final Scheduler scheduler;
+    private final LostNodes lost;
     private final Map<Long, Session> byNumber = new LinkedHashMap<>();
     private final Map<String, Long> latestByNode = new HashMap<>();
     private final Set<Session> withNews = new LinkedHashSet<>();
@@ -44,7 +45,8 @@ final class Sessions {
     private long lastNumber;
     private long lookedMillis;
 
-    Sessions(Lead lead, Scheduler scheduler) {
+    Sessions(Lead lead, Scheduler scheduler, LostNodes lost) {
+        this.lost = lost;
         this.lead = lead;
         this.environment = lead.environment();
         this.scheduler = scheduler;
@@ -161,6 +163,7 @@ final class Sessions {
         }
         Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
         Session session = new Session(hello.peer(), number, sender, environment.nowMillis());
+        lost.remove(node);
         latestByNode.put(node, number);
         byNumber.put(number, session);
         directory.ifPresent(known -> send(session, known));
@@ -171,6 +174,7 @@ final class Sessions {
     private void close(Session session, String cause) {
         LOG.warn("Node {} is lost: {}", session.peer().name(), cause);
         lead.meters().counter("reachline.nodes.lost").increment();
+        lost.add(session.peer());
         byNumber.remove(session.number());
         scheduler.leave(session.peer().name());
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.JobService;
+import org.reachline.cluster.Release;
 import org.reachline.cluster.engine.CheckingEngine;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Report;
@@ -54,7 +55,7 @@ public final class Node implements AutoCloseable {
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         EventLoop loop = own(new EventLoop(transport));
-        Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes());
+        Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version());
         worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
         Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT.withRetention(config.retention()));
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);

@@ -19,7 +19,7 @@ public sealed interface Report extends Message {
     sealed interface OfAttempt extends Report {}
 
     /** Who the worker is, and what it offers. */
-    record Hello(Peer peer, int threads, long memoryBytes) implements Report {}
+    record Hello(Peer peer, int threads, long memoryBytes, String release) implements Report {}
 
     /** It was given this job in an earlier session. */
     record Driving(String job) implements Report {}

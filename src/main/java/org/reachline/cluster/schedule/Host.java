@@ -61,6 +61,12 @@ final class Host {
 
     ClusterStatus.NodeStatus status() {
         return new ClusterStatus.NodeStatus(
-                peer(), cores(), heldCores + trials, memoryBytes(), vitals.usedMemoryBytes(), vitals.freeDiskBytes());
+                peer(),
+                hello.release(),
+                cores(),
+                heldCores + trials,
+                memoryBytes(),
+                vitals.usedMemoryBytes(),
+                vitals.freeDiskBytes());
     }
 }

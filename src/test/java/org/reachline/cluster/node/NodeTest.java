@@ -105,7 +105,14 @@ class NodeTest {
                 .singleElement()
                 .matches(summary -> summary.status() == Status.COMPLETE
                         && !summary.verdicts().isEmpty());
-        assertThat(call(0, JobService::metrics)).contains("reachline_nodes 3.0", "reachline_jobs_submitted_total");
+        assertThat(call(0, JobService::metrics))
+                .contains(
+                        "reachline_nodes 3.0",
+                        "reachline_jobs_submitted_total",
+                        "reachline_nodes_lost_total",
+                        "reachline_attempts_failed_total{cause=\"crashed\"} 0",
+                        "reachline_jobs_ended_seconds_count{status=\"stopped\"} 0")
+                .doesNotContainPattern("# HELP \\w+ *\n");
         Submission other = new Submission("key", "bob", "pusher", Models.sources("other"), CheckOptions.DEFAULT);
         assertThatThrownBy(() -> call(0, jobs -> jobs.submit(other))).hasCauseInstanceOf(ConflictException.class);
     }

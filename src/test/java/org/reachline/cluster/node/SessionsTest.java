@@ -101,12 +101,32 @@ class SessionsTest {
         assertThat(cluster.refusedInFavourOf).isEmpty();
     }
 
+    @Test
+    void aKilledWorkerIsListedAsLostUntilItIsBack() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode worker = cluster.nodes.getLast();
+
+        worker.crash();
+        cluster.time.pass(10_000);
+        assertThat(status(cluster).lost())
+                .extracting(ClusterStatus.LostNode::peer)
+                .containsExactly(worker.peer);
+
+        worker.restart();
+        cluster.time.pass(10_000);
+        assertThat(status(cluster).lost()).isEmpty();
+    }
+
     private static List<Peer> inSession(Simulation cluster) {
+        return status(cluster).nodes().stream()
+                .map(ClusterStatus.NodeStatus::peer)
+                .toList();
+    }
+
+    private static ClusterStatus status(Simulation cluster) {
         Roles roles = cluster.node(cluster.catalog.leader()).life().roles;
         var status = roles.term().orElseThrow().leader().desk().status();
         cluster.time.pass(50);
-        return status.getNow(null).nodes().stream()
-                .map(ClusterStatus.NodeStatus::peer)
-                .toList();
+        return status.getNow(null);
     }
 }

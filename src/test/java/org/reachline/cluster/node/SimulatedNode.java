@@ -79,7 +79,7 @@ final class SimulatedNode {
 
         private Life() {
             Worker worker = new Worker(
-                    new Report.Hello(peer, threads, MEMORY_BYTES),
+                    new Report.Hello(peer, threads, MEMORY_BYTES, "simulated"),
                     simulation.members,
                     simulation.time.random.nextLong(),
                     new SimulatedEngine(simulation, this),

@@ -1,0 +1,85 @@
+package org.reachline.cluster.leader;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.reachline.check.Status;
+import org.reachline.cluster.ClusterStatus.NodeStatus;
+import org.reachline.cluster.schedule.Scheduler;
+
+/**
+ * Declares every metric with its help text. Counters exist from the start, since a monitor misses the first rise of one
+ * that appears late. Gauges must be read on the leader's thread.
+ */
+final class Metrics {
+    private static final String PREFIX = "reachline.";
+    private static final List<String> FAILURE_CAUSES = List.of("node_lost", "interrupted", "disk_full", "crashed");
+
+    private final Scheduler scheduler;
+    private final MeterRegistry meters;
+
+    private Metrics(Scheduler scheduler, MeterRegistry meters) {
+        this.scheduler = scheduler;
+        this.meters = meters;
+    }
+
+    static void register(Scheduler scheduler, MeterRegistry meters) {
+        Metrics metrics = new Metrics(scheduler, meters);
+        metrics.addGauges();
+        metrics.addCounters();
+    }
+
+    private void addGauges() {
+        gauge(
+                "jobs.queued",
+                "Jobs that wait for a node",
+                () -> scheduler.backlog().queuedJobs());
+        gauge("jobs.running", "Jobs under way", () -> scheduler.backlog().runningJobs());
+        gauge(
+                "tasks.queued",
+                "Tasks that wait for threads",
+                () -> scheduler.backlog().queuedTasks());
+        gauge("tasks.running", "Tasks under way", () -> scheduler.backlog().runningTasks());
+        gauge(
+                "states.open",
+                "States that running tasks have stored",
+                () -> scheduler.progress().states());
+        gauge("nodes", "Nodes that the leader hears", () -> scheduler.nodes().size());
+        gauge("threads", "Threads of all nodes", sum(NodeStatus::threads));
+        gauge("threads.busy", "Threads that have a task", sum(NodeStatus::busyThreads));
+        gauge("memory.limit.bytes", "Memory that nodes may use for states", sum(NodeStatus::memoryBytes));
+        gauge("memory.used.bytes", "Memory that nodes use for states", sum(NodeStatus::usedMemoryBytes));
+    }
+
+    private void addCounters() {
+        counter("jobs.submitted", "Jobs taken");
+        counter("nodes.lost", "Times that a node was given up");
+        counter("states.answered", "States of answered tasks");
+        counter("attempts.started", "Attempts at tasks");
+        FAILURE_CAUSES.forEach(cause -> counter("attempts.failed", "Attempts that broke", "cause", cause));
+        timer("tasks.answered", "Time that answered tasks took");
+        EnumSet.complementOf(EnumSet.of(Status.QUEUED, Status.RUNNING))
+                .forEach(status -> timer("jobs.ended", "Time from submission to result", "status", status.word()));
+    }
+
+    private void gauge(String name, String help, Supplier<Number> value) {
+        Gauge.builder(PREFIX + name, value).description(help).register(meters);
+    }
+
+    private void counter(String name, String help, String... tags) {
+        Counter.builder(PREFIX + name).description(help).tags(tags).register(meters);
+    }
+
+    private void timer(String name, String help, String... tags) {
+        Timer.builder(PREFIX + name).description(help).tags(tags).register(meters);
+    }
+
+    private Supplier<Number> sum(ToLongFunction<NodeStatus> part) {
+        return () -> scheduler.nodes().stream().mapToLong(part).sum();
+    }
+}

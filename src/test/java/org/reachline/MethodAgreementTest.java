@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.CanonicalTasks;
 import org.reachline.compose.Compositions;
@@ -45,6 +47,15 @@ class MethodAgreementTest {
             assertThat(failures.stream().limit(FAILURES_SHOWN))
                     .as("%d of %d models disagree", failures.size(), SEEDS)
                     .isEmpty();
+        }
+    }
+
+    /** In these, starters that share a relation could complete a conjunction together. */
+    @ParameterizedTest
+    @ValueSource(longs = {81_508, 117_666, 159_240})
+    void soDoTheyOnRareModels(long seed, @TempDir Path folder) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new CanonicalTasks(Store.NONE))) {
+            assertThat(disagreement(seed, explorer)).isEmpty();
         }
     }
 

@@ -33,12 +33,7 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
                         Relation.IDENTITY,
                         relations);
             case LevelLayout.OfComponents components ->
-                ofComponents(
-                        configuration,
-                        rules,
-                        new Wiring(configuration, rules.firing(), components.levels()),
-                        relations,
-                        meter);
+                ofComponents(configuration, rules, new Wiring(configuration, components.levels()), relations, meter);
         };
     }
 

@@ -2,13 +2,15 @@ package org.reachline.compose.relation;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.compose.layout.ComponentLevel;
 import org.reachline.model.Configuration;
-import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.ordering.Precedence;
 
@@ -19,15 +21,19 @@ final class Wiring {
     private final int[] levelOfPlace;
     private final int[] levelOfTransition;
     private final Precedence forcing;
-    private final Rules.Firing firing;
 
     /**
      * What a spontaneous transition's steps involve beyond its own level. Those that agree in it share one relation.
+     *
+     * @param partlyTriggered the triggers that it supplies to conjunctions that it does not complete. Starters that agree
+     *     in these complete no more of them together, so their relation is no wider than each one's own.
      */
-    record Reach(int level, BitSet support, BitSet forcedElsewhere) {}
+    record Reach(int level, BitSet support, BitSet forcedElsewhere, Set<Trigger> partlyTriggered) {}
 
-    Wiring(Configuration configuration, Rules.Firing firing, List<ComponentLevel> levels) {
-        this.firing = firing;
+    /** One of the names after a transition's {@code on}, by its position. */
+    record Trigger(int transition, int position) {}
+
+    Wiring(Configuration configuration, List<ComponentLevel> levels) {
         this.configuration = configuration;
         this.levels = levels;
         forcing = Precedence.of(configuration.transitions(), Transition::triggers);
@@ -72,21 +78,26 @@ final class Wiring {
         cone.stream()
                 .filter(index -> levelOfTransition[index] != levelOfTransition[starter])
                 .forEach(elsewhere::set);
-        return new Reach(levelOfTransition[starter], support(cone), elsewhere);
+        return new Reach(levelOfTransition[starter], support(cone), elsewhere, partlyTriggered(cone));
+    }
+
+    private Set<Trigger> partlyTriggered(BitSet cone) {
+        Set<Trigger> supplied = new HashSet<>();
+        cone.stream()
+                .flatMap(driver -> Arrays.stream(forcing.followers(driver)))
+                .filter(follower -> !cone.get(follower))
+                .distinct()
+                .forEach(follower -> {
+                    List<List<Integer>> triggers = transition(follower).triggers();
+                    IntStream.range(0, triggers.size())
+                            .filter(position -> triggers.get(position).stream().anyMatch(cone::get))
+                            .forEach(position -> supplied.add(new Trigger(follower, position)));
+                });
+        return supplied;
     }
 
     /** Returns the transitions that a step could contain if it starts with some of these. */
     BitSet cone(List<Integer> starters) {
-        if (firing == Rules.Firing.CONCURRENT) {
-            return forcedTogether(starters);
-        }
-        BitSet cone = new BitSet();
-        starters.forEach(starter -> cone.or(forcedTogether(List.of(starter))));
-        return cone;
-    }
-
-    /** Starters that fire together can complete an {@code and} that none of them completes alone. */
-    private BitSet forcedTogether(List<Integer> starters) {
         BitSet cone = new BitSet();
         Deque<Integer> open = new ArrayDeque<>(starters);
         while (!open.isEmpty()) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.relation.ValueMap;
+import org.reachline.compose.diagram.ValueMap;
 import org.reachline.task.Share;
 
 /**

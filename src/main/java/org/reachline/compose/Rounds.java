@@ -47,14 +47,11 @@ final class Rounds implements AutoCloseable {
                         mode -> mode.saturation().close(starts.get(mode.index()).get()))));
     }
 
-    /**
-     * Returns a path to a target if the last round meets it, unless the meter passes the limit first. No earlier round
-     * may meet it, or the path could idle.
-     */
-    Optional<Witness> witness(Target target, long workLimit) {
+    /** Returns a path to a target if the last round meets it. No earlier round may meet it, or the path could idle. */
+    Optional<Witness> witness(Target target) {
         int met = target.select()
                 .applyAsInt(rounds.getLast().momentsOf(target.goal().configuration()));
-        return met == Forest.EMPTY ? Optional.empty() : walkBack(target.goal(), met, workLimit);
+        return met == Forest.EMPTY ? Optional.empty() : Optional.of(walkBack(target.goal(), met));
     }
 
     @Override
@@ -77,21 +74,18 @@ final class Rounds implements AutoCloseable {
         return starts;
     }
 
-    private Optional<Witness> walkBack(Goal goal, int met, long workLimit) {
+    private Witness walkBack(Goal goal, int met) {
         Deque<Move> backward = new ArrayDeque<>();
         Mode mode = task.modes.get(goal.configuration());
         int targets = met;
         for (int index = rounds.size() - 1; ; index--) {
             Round round = rounds.get(index);
-            Optional<StepRun> run = StepRun.between(
-                    task, mode, round.startsOf(mode.index()), round.momentsOf(mode.index()), targets, workLimit);
-            if (run.isEmpty()) {
-                return Optional.empty();
-            }
-            run.orElseThrow().steps().reversed().forEach(backward::addFirst);
-            int[] start = run.orElseThrow().start();
+            StepRun run =
+                    StepRun.between(task, mode, round.startsOf(mode.index()), round.momentsOf(mode.index()), targets);
+            run.steps().reversed().forEach(backward::addFirst);
+            int[] start = run.start();
             if (index == 0) {
-                return Optional.of(new Witness(goal, mode.index(), List.copyOf(backward)));
+                return new Witness(goal, mode.index(), List.copyOf(backward));
             }
             Round before = rounds.get(index - 1);
             targets = task.images.sources(

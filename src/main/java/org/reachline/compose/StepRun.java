@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
@@ -17,21 +16,17 @@ import org.reachline.model.Move;
  */
 record StepRun(int[] start, List<Move> steps) {
     /**
-     * Searches backward from the targets. Returns nothing if the meter passes the limit first.
+     * Searches backward from the targets.
      *
      * @param moments all that steps lead to from the starts; it holds the targets
      */
-    static Optional<StepRun> between(
-            SymbolicTask task, Mode mode, int starts, int moments, int targets, long workLimit) {
+    static StepRun between(SymbolicTask task, Mode mode, int starts, int moments, int targets) {
         Forest forest = task.forest;
         Relation step = mode.dynamics().step();
         List<Forest.Root> rings = new ArrayList<>(List.of(forest.hold(targets)));
         try (Forest.Root from = forest.hold(starts);
                 Forest.Root within = forest.hold(moments)) {
             while (forest.intersection(from.get(), rings.getLast().get()) == Forest.EMPTY) {
-                if (forest.meter.work() > workLimit) {
-                    return Optional.empty();
-                }
                 int last = rings.getLast().get();
                 rings.add(forest.hold(forest.union(last, task.images.sources(within.get(), step, last))));
                 checkState(rings.getLast().get() != last, "a moment has no path from the start of its round");
@@ -47,7 +42,7 @@ record StepRun(int[] start, List<Move> steps) {
                 steps.add(new Move.Fire(0, Images.labels(step, state, next)));
                 state = next;
             }
-            return Optional.of(new StepRun(start, steps));
+            return new StepRun(start, steps);
         } finally {
             rings.forEach(Forest.Root::close);
         }

@@ -22,6 +22,7 @@ import org.reachline.task.Task;
 
 /** A task with all its configurations and switches as relations in one forest. Not thread-safe. */
 final class SymbolicTask {
+    final Model model;
     final Forest forest;
     final Images images;
     final Counter counter;
@@ -36,7 +37,7 @@ final class SymbolicTask {
         counter = new Counter(forest);
         relations = new Relations(forest);
         entries = task.entries();
-        Model model = task.model();
+        model = task.model();
         for (LevelLayout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());
             Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, forest.meter);

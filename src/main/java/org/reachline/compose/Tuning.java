@@ -8,9 +8,9 @@ import org.reachline.compose.layout.Grain;
  *
  * @param tidyBytes the size of the diagrams below which none are dropped
  * @param challengeWork when the levels are first tried the other way up
- * @param nearWitnessWork how long the quickest paths to goals are sought before any path will do
- * @param walkWork how long random walks are tried
+ * @param nearWitnessWork how long the shortest paths to goals are sought before any path will do
+ * @param guidedWitnessWork how long a path to one goal is sought state by state before it is sought on sets
  */
-record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long walkWork) {
-    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 5_000_000, 3_000_000);
+record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
+    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 200_000_000);
 }

@@ -1,90 +1,128 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.task.Witness;
 
 /**
- * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short run
- * forward meets the near goals by the quickest paths. Random walks meet most far ones. For any goal left, either end
- * may be much the cheaper, so a run forward and an {@link Approach} from the goal get equal work until one succeeds.
+ * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short
+ * breadth-first search meets the near goals by the fewest moves. A search that the goal's own markings guide meets
+ * nearly all far ones. Both go state by state. Any goal left is sought on sets, by {@link QuickestPaths}.
  */
 final class WitnessSearch {
+    private static final long[] NOT_WORTH_EXPANDING = {};
+
+    /** In the queue that weighs both, a state that is twice as rare counts as this many tokens nearer. */
+    private static final int TOKENS_PER_RARITY = 2;
+
+    /** All goals together spend this part of one goal's limit on paths of their own, which tend to be shorter. */
+    private static final int FRESH_START_DIVISOR = 10;
+
     private final SymbolicTask task;
     private final Meter meter;
     private final Reachability reachability;
-    private final List<Target> targets;
+    private final List<Target> targets = new ArrayList<>();
+
+    /** The moments that meet each goal that has no path yet. */
+    private final Map<Target, Forest.Root> open = new LinkedHashMap<>();
+
     private final Map<Target, Witness> found = new HashMap<>();
-    private long forwardLead;
+    private final List<Visit> guidedEnds = new ArrayList<>();
 
     WitnessSearch(SymbolicTask task, Reachability reachability) {
         this.task = task;
         this.meter = task.forest.meter;
         this.reachability = reachability;
-        targets = task.modes.stream()
-                .flatMap(mode -> Target.all(task, mode).stream()
-                        .filter(target -> target.select().applyAsInt(reachability.moments(mode)) != Forest.EMPTY))
-                .toList();
-    }
-
-    List<Witness> find(Tuning tuning) {
-        try (Rounds forward = new Rounds(task)) {
-            long workLimit = meter.work() + tuning.nearWitnessWork();
-            while (!open().isEmpty() && meter.work() < workLimit) {
-                advance(forward, workLimit);
-            }
-        }
-        try (RandomWalks walks = new RandomWalks(task, reachability, open())) {
-            found.putAll(walks.search(meter.work() + tuning.walkWork()));
-        }
-        try (Rounds forward = new Rounds(task)) {
-            targets.forEach(target -> race(forward, target));
-        }
-        return targets.stream().map(found::get).toList();
-    }
-
-    private List<Target> open() {
-        return targets.stream().filter(target -> !found.containsKey(target)).toList();
-    }
-
-    private void advance(Rounds forward, long workLimit) {
-        forward.advance((_, starts) -> starts);
-        open().forEach(target -> forward.witness(target, workLimit).ifPresent(witness -> found.put(target, witness)));
-    }
-
-    private void race(Rounds forward, Target target) {
-        try (Approach approach = new Approach(task, reachability, target)) {
-            while (!found.containsKey(target)) {
-                long before = meter.work();
-                if (forwardLead > 0) {
-                    if (approach.widen()) {
-                        found.put(target, follow(approach, target));
-                    }
-                    forwardLead -= meter.work() - before;
-                } else {
-                    advance(forward, Long.MAX_VALUE);
-                    forwardLead += meter.work() - before;
+        for (Mode mode : task.modes) {
+            for (Target target : Target.all(task, mode)) {
+                int moments = target.select().applyAsInt(reachability.moments(mode));
+                if (moments != Forest.EMPTY) {
+                    targets.add(target);
+                    open.put(target, task.forest.hold(moments));
                 }
             }
         }
     }
 
-    private Witness follow(Approach approach, Target target) {
-        try (Rounds rounds = new Rounds(task)) {
-            Optional<Witness> witness = Optional.empty();
-            for (int round = 0; witness.isEmpty(); round++) {
-                int passed = round;
-                rounds.advance((mode, starts) -> {
-                    int useful = approach.onTheWay(passed, mode, starts);
-                    return useful == Forest.EMPTY ? useful : task.forest.singleton(task.forest.first(useful));
-                });
-                witness = rounds.witness(target, Long.MAX_VALUE);
-            }
-            return witness.orElseThrow();
+    List<Witness> find(Tuning tuning) {
+        try (PathSearch near = new PathSearch(task, visit -> new long[] {visit.moves}, this::noteAll)) {
+            near.run(tuning.nearWitnessWork(), open::isEmpty);
         }
+        for (Target target : targets) {
+            // The search on sets serves all goals at once, so the first goal that needs it ends the guided ones.
+            if (open.containsKey(target) && !guide(target, tuning.guidedWitnessWork())) {
+                break;
+            }
+        }
+        open.values().forEach(Forest.Root::close);
+        found.putAll(new QuickestPaths(task, reachability).to(List.copyOf(open.keySet())));
+        return targets.stream().map(found::get).toList();
+    }
+
+    /** Returns whether it found a path. If that takes long, it also branches off the paths to other goals. */
+    private boolean guide(Target target, long work) {
+        Forest.Root moments = requireNonNull(open.get(target));
+        Mode mode = task.modes.get(target.goal().configuration());
+        GoalDistance distance = new GoalDistance(task, mode, moments.get());
+        meter.allocate(Novelty.BYTES);
+        Novelty novelty = new Novelty();
+        try (PathSearch search = new PathSearch(task, visit -> rank(visit, distance, novelty), (visit, moment) -> {
+            if (note(target, visit, moment)) {
+                guidedEnds.add(visit);
+            }
+        })) {
+            BooleanSupplier done = () -> !open.containsKey(target);
+            search.run(work / FRESH_START_DIVISOR / targets.size(), done);
+            for (Visit end : List.copyOf(guidedEnds)) {
+                for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
+                    search.reach(visit);
+                }
+            }
+            search.run(work, done);
+        }
+        meter.free(Novelty.BYTES);
+        return !open.containsKey(target);
+    }
+
+    /**
+     * The distance alone gets stuck wherever it takes many moves to come one token nearer, as when a part must first
+     * pass down a line. So one queue takes rare states first, and the other weighs rarity against distance.
+     */
+    private long[] rank(Visit visit, GoalDistance goal, Novelty novelty) {
+        int distance = goal.from(visit.mode, visit.state);
+        if (distance == GoalDistance.UNREACHABLE) {
+            return NOT_WORTH_EXPANDING;
+        }
+        long ordinary = novelty.add(Novelty.mix(visit.mode.index(), distance), visit.state);
+        meter.spend(visit.state.length);
+        long moves = Math.min(visit.moves, (1 << 24) - 1);
+        return new long[] {
+            ordinary << 56 | (long) distance << 24 | moves, (TOKENS_PER_RARITY * ordinary + distance) << 24 | moves
+        };
+    }
+
+    private void noteAll(Visit visit, int[] moment) {
+        meter.spend(open.size());
+        List.copyOf(open.keySet()).forEach(target -> note(target, visit, moment));
+    }
+
+    /** Returns whether a moment of this visit gives the goal its first path. */
+    private boolean note(Target target, Visit visit, int[] moment) {
+        Forest.Root moments = target.goal().configuration() == visit.mode.index() ? open.get(target) : null;
+        if (moments == null || !task.forest.contains(moments.get(), moment)) {
+            return false;
+        }
+        found.put(target, visit.witnessOf(target.goal()));
+        open.remove(target);
+        moments.close();
+        return true;
     }
 }

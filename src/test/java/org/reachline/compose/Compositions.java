@@ -15,16 +15,16 @@ public final class Compositions {
     /** Splits every composite, builds every space on demand, tidies all the time and seeks paths from both ends. */
     private static final Tuning AS_IF_LARGE = new Tuning(new Grain(0, 0), 0, 1, 0, 0);
 
-    private static final Tuning WALKING = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 5_000);
+    private static final Tuning GUIDED = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, Long.MAX_VALUE);
 
     private final Composer usual;
     private final Composer strained;
-    private final Workshop walking;
+    private final Workshop guided;
 
     public Compositions(MemoryPool memory) {
         usual = new Composer(Store.NONE, memory);
         strained = new Composer(Store.NONE, memory, AS_IF_LARGE);
-        walking = new Workshop(new Spaces(Store.NONE), List.of(memory), WALKING);
+        guided = new Workshop(new Spaces(Store.NONE), List.of(memory), GUIDED);
     }
 
     /** Returns each way's outcome, by its name. */
@@ -32,7 +32,7 @@ public final class Compositions {
         Map<String, Outcome> outcomes = new LinkedHashMap<>();
         outcomes.put("composed", usual.compose(task, _ -> {}).outcome());
         outcomes.put("composed as if large", strained.compose(task, _ -> {}).outcome());
-        outcomes.put("composed upside down", new Attempt(walking, _ -> {}).run(task, true, (_, _) -> {}));
+        outcomes.put("composed upside down", new Attempt(guided, _ -> {}).run(task, true, (_, _) -> {}));
         return outcomes;
     }
 }

@@ -61,7 +61,7 @@ public final class Meter implements AutoCloseable {
     }
 
     /** Returns how many more bytes could be allocated now. */
-    long headroom() {
+    public long headroom() {
         return pools.stream()
                 .mapToLong(pool -> pool.limitBytes() - pool.usedBytes())
                 .min()

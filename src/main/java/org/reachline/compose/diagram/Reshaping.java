@@ -34,6 +34,12 @@ public final class Reshaping {
         return set == Forest.EMPTY ? set : pad(image(set, 0, 0), 0);
     }
 
+    public int[] image(int[] vector) {
+        int[] image = new int[targetLength];
+        carried.forEach(level -> image[level.target()] = level.translation().applyAsInt(vector[level.source()]));
+        return image;
+    }
+
     /** Returns the vectors of a set that are mapped to any of the targets. */
     public int sources(int set, int targets) {
         return sources(set, 0, 0, unpad(targets, 0));

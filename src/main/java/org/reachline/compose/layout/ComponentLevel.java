@@ -1,9 +1,13 @@
 package org.reachline.compose.layout;
 
+import com.google.common.primitives.Ints;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.diagram.ValueMap;
 import org.reachline.model.State;
 import org.reachline.space.Action;
 import org.reachline.space.Component;
@@ -23,6 +27,9 @@ public final class ComponentLevel implements Level {
     private final TokenCeiling ceiling;
     private final Meter meter;
     private final int reusedStates;
+    private final Map<List<Integer>, Integer> valuesByMarking = new HashMap<>();
+    private final ValueMap firstWithMarking = new ValueMap(
+            value -> valuesByMarking.computeIfAbsent(Ints.asList(state(value).marking()), _ -> value));
     private int chargedStates;
     private int chargedActions;
 
@@ -83,6 +90,11 @@ public final class ComponentLevel implements Level {
         int value = space.number(state);
         charge();
         return value;
+    }
+
+    @Override
+    public int firstWithMarking(int value) {
+        return firstWithMarking.applyAsInt(value);
     }
 
     @Override

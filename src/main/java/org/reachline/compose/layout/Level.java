@@ -18,6 +18,11 @@ public sealed interface Level permits ComponentLevel, PlaceLevel {
 
     int value(State state);
 
+    /** Returns one value for all that differ from this one only in their clocks. */
+    default int firstWithMarking(int value) {
+        return value;
+    }
+
     /** Returns the state after a wait, whether or not a transition is due. */
     int later(int value, long units);
 }

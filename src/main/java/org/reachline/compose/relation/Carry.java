@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Reshaping;
+import org.reachline.compose.diagram.ValueMap;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Switch;
@@ -53,6 +54,10 @@ public final class Carry {
 
     public int image(int states) {
         return reshaping.image(states);
+    }
+
+    public int[] image(int[] state) {
+        return reshaping.image(state);
     }
 
     /** Returns those of some source states that lead to any of the targets. */

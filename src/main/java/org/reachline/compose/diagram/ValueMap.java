@@ -1,4 +1,4 @@
-package org.reachline.compose.relation;
+package org.reachline.compose.diagram;
 
 import com.google.common.primitives.Ints;
 import java.util.function.IntUnaryOperator;

@@ -1,0 +1,133 @@
+package org.reachline.compose;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.diagram.Successors;
+
+/**
+ * A best-first search of a task's graph, state by state. It has one queue for each way to rank states, and takes from
+ * them in turn, so that a ranking that leads astray costs only its share. It holds memory until it is closed.
+ */
+final class PathSearch implements AutoCloseable {
+    private static final int BYTES_PER_VISIT = 200;
+    private static final int WORK_PER_VISIT = 16;
+
+    private final SymbolicTask task;
+    private final Meter meter;
+    private final Successors successors;
+    private final Function<Visit, long[]> ranking;
+    private final BiConsumer<Visit, int[]> observer;
+    private final Set<Visit> visited = new HashSet<>();
+    private final Set<Visit> expanded = new HashSet<>();
+    private final List<Queue<Ranked>> queues = new ArrayList<>();
+    private final long maxBytes;
+    private long bytes;
+
+    private record Ranked(long rank, Visit visit) implements Comparable<Ranked> {
+        @Override
+        public int compareTo(Ranked other) {
+            return Long.compare(rank, other.rank);
+        }
+    }
+
+    /**
+     * Makes a search that has reached the starts of the task.
+     *
+     * @param ranking gives a new state its rank in each queue, where the lowest goes first, or none to leave it
+     * @param observer sees each new state, and again with the last moment of its wait if that never ends
+     */
+    PathSearch(SymbolicTask task, Function<Visit, long[]> ranking, BiConsumer<Visit, int[]> observer) {
+        this.task = task;
+        this.ranking = ranking;
+        this.observer = observer;
+        meter = task.forest.meter;
+        successors = new Successors(meter);
+        maxBytes = meter.headroom() / 2;
+        for (int entry : task.entries) {
+            Mode mode = task.modes.get(entry);
+            reach(new Visit(mode, mode.declared(), null, 0, Visit.NO_SWITCH));
+        }
+    }
+
+    /** Searches until it is done, has done this much work, or has no states or no memory left. */
+    void run(long work, BooleanSupplier done) {
+        long begun = meter.work();
+        for (int turn = 0; !queues.isEmpty() && !done.getAsBoolean(); turn = (turn + 1) % queues.size()) {
+            Queue<Ranked> queue = queues.get(turn);
+            if (queue.isEmpty() || meter.work() - begun >= work || bytes >= maxBytes) {
+                return;
+            }
+            Visit next = queue.remove().visit();
+            if (expanded.add(next)) {
+                expand(next);
+            }
+        }
+    }
+
+    /** Takes in a state, unless it is known. */
+    void reach(Visit visit) {
+        meter.spend(1 + visit.state.length / 4);
+        if (bytes >= maxBytes || !visited.add(visit)) {
+            return;
+        }
+        long size = BYTES_PER_VISIT + (long) Integer.BYTES * visit.state.length;
+        meter.allocate(size);
+        bytes += size;
+        meter.spend(WORK_PER_VISIT + visit.state.length);
+        observer.accept(visit, visit.state);
+        long[] ranks = ranking.apply(visit);
+        for (int queue = 0; queue < ranks.length; queue++) {
+            if (queue == queues.size()) {
+                queues.add(new PriorityQueue<>());
+            }
+            queues.get(queue).add(new Ranked(ranks[queue], visit));
+        }
+    }
+
+    @Override
+    public void close() {
+        meter.free(bytes);
+    }
+
+    /** Shorter waits come first, so a switch gets the least wait that leads to its target, as an edge must. */
+    private void expand(Visit source) {
+        Mode mode = source.mode;
+        List<Passage> open = task.leaving(mode).stream()
+                .filter(passage -> passage.carry().isPresent()
+                        && successors.any(source.state, passage.guard()).isPresent())
+                .toList();
+        int[] moment = source.state;
+        for (long delay = 0; ; delay++) {
+            addEdges(source, moment, delay, open);
+            int[] later = successors.any(moment, mode.dynamics().tick()).orElse(null);
+            if (later == null) {
+                return;
+            }
+            if (Arrays.equals(later, moment)) {
+                observer.accept(source, moment);
+                return;
+            }
+            moment = later;
+        }
+    }
+
+    private void addEdges(Visit source, int[] moment, long delay, List<Passage> open) {
+        successors.forEach(
+                moment,
+                source.mode.dynamics().step(),
+                next -> reach(new Visit(source.mode, next, source, delay, Visit.NO_SWITCH)));
+        for (Passage passage : open) {
+            int[] next = passage.carry().orElseThrow().image(moment);
+            reach(new Visit(task.modes.get(passage.target()), next, source, delay, passage.index()));
+        }
+    }
+}

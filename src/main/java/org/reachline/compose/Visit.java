@@ -1,0 +1,67 @@
+package org.reachline.compose;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.compose.diagram.Images;
+import org.reachline.model.Move;
+import org.reachline.task.Goal;
+import org.reachline.task.Witness;
+
+/**
+ * A state of the graph with a path to it. Visits to the same state are equal, whatever their paths. Immutable.
+ */
+final class Visit {
+    /** Stands for the switch of an edge that is a step. */
+    static final int NO_SWITCH = -1;
+
+    final Mode mode;
+    final int[] state;
+    final @Nullable Visit parent;
+    final int moves;
+    private final long delay;
+    private final int switchIndex;
+
+    /** Makes a visit that an edge leads to from the parent, or with no parent a start of the task. */
+    Visit(Mode mode, int[] state, @Nullable Visit parent, long delay, int switchIndex) {
+        this.mode = mode;
+        this.state = state;
+        this.parent = parent;
+        this.delay = delay;
+        this.switchIndex = switchIndex;
+        moves = parent == null ? 0 : parent.moves + 1;
+    }
+
+    Witness witnessOf(Goal goal) {
+        List<Move> backward = new ArrayList<>();
+        Visit visit = this;
+        for (; visit.parent != null; visit = visit.parent) {
+            backward.add(visit.moveFrom(visit.parent.state));
+        }
+        return new Witness(goal, visit.mode.index(), List.copyOf(backward.reversed()));
+    }
+
+    private Move moveFrom(int[] source) {
+        if (switchIndex != NO_SWITCH) {
+            return new Move.Reconfigure(delay, switchIndex);
+        }
+        int[] moment = new int[source.length];
+        Arrays.setAll(moment, level -> mode.layout().levels().get(level).later(source[level], delay));
+        return new Move.Fire(delay, Images.labels(mode.dynamics().step(), moment, state));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Visit that && mode.index() == that.mode.index() && Arrays.equals(state, that.state);
+    }
+
+    @Override
+    public int hashCode() {
+        long hash = mode.index();
+        for (int value : state) {
+            hash = Novelty.mix(hash, value);
+        }
+        return (int) (hash >>> Integer.SIZE);
+    }
+}

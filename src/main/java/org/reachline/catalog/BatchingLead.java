@@ -73,12 +73,22 @@ final class BatchingLead implements Catalog.Lead {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return replica.table().get(key);
+        return read(table -> table.get(key));
     }
 
     @Override
     public SortedMap<String, byte[]> scan(String prefix) {
-        return replica.table().scan(prefix);
+        return read(table -> table.scan(prefix));
+    }
+
+    @Override
+    public SortedMap<String, Integer> sizes(String prefix) {
+        return read(table -> table.sizes(prefix));
+    }
+
+    @Override
+    public long freeBytes() {
+        return replica.freeBytesOfMajority();
     }
 
     @Override
@@ -100,6 +110,15 @@ final class BatchingLead implements Catalog.Lead {
             waiting.add(write);
         }
         return write.done();
+    }
+
+    private <T> T read(Replica.Reader<T> reader) {
+        try {
+            return replica.read(reader);
+        } catch (IOException e) {
+            var _ = close(e.toString());
+            throw new UnreadableException(e);
+        }
     }
 
     private void run() {

@@ -30,11 +30,18 @@ public interface Catalog {
         /** Completes when this lead has ended. */
         CompletableFuture<Void> ended();
 
-        /** Reads this member's copy, which holds every completed write. It is current if {@link #confirm} succeeds. */
+        /** Reads this member's copy, which holds every completed write. It is current if {@link #confirm} succeeds.
+         * It may wait for the disk, and throws {@link UnreadableException} if that fails. */
         Optional<byte[]> get(String key);
 
         /** Reads like {@link #get}, all keys with a prefix. */
         SortedMap<String, byte[]> scan(String prefix);
+
+        /** Returns all keys with a prefix and the sizes of their values, without reading those. */
+        SortedMap<String, Integer> sizes(String prefix);
+
+        /** Returns how much disk space a majority of the members had left when they were last heard. */
+        long freeBytes();
 
         /** Completes once a majority has confirmed, after this call, that this lead stands. */
         CompletableFuture<Void> confirm();

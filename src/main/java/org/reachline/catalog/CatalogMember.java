@@ -10,7 +10,6 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
@@ -46,7 +45,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     public static void form(Path folder, List<Peer> members) throws IOException {
         CatalogFolder files = new CatalogFolder(folder);
         checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
-        files.seed(new Group(FIRST_GENERATION, members), new Table());
+        files.seed(new Group(FIRST_GENERATION, members), files.emptyTable());
     }
 
     /**

@@ -58,6 +58,10 @@ final class Custody {
         }
     }
 
+    Table emptyTable() {
+        return folder.emptyTable();
+    }
+
     void seed(Group successors, Table contents) throws IOException {
         folder.seed(successors, contents);
         hasCopy = true;

@@ -19,7 +19,7 @@ record FormerMembers(int version, List<Peer> peers) {
     private static final int VERSION = 1;
     private static final int MOST = 20;
 
-    static List<Peer> in(Table table) {
+    static List<Peer> in(Table table) throws IOException {
         return table.get(KEY)
                 .map(bytes -> Cbor.read(bytes, FormerMembers.class).peers())
                 .orElse(List.of());

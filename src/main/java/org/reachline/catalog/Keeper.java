@@ -193,7 +193,7 @@ final class Keeper implements AutoCloseable {
         checkState(
                 replica.stream().allMatch(old -> old.group().generation() < successors.generation()),
                 "the catalog has been recovered since");
-        Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : new Table();
+        Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : custody.emptyTable();
         stop();
         FormerMembers.add(table, absent);
         custody.seed(successors, table);

@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import com.google.common.base.Stopwatch;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class Surveyor {
     }
 
     /** Takes a survey if one is due, which blocks for a short while. */
-    Optional<Survey> survey() {
+    Optional<Survey> survey() throws IOException {
         if (!reportedCatchUp && replica.hasCaughtUp()) {
             reportedCatchUp = true;
             LOG.info("This catalog member has caught up, and counts again");
@@ -78,9 +79,9 @@ final class Surveyor {
     }
 
     /** The question alone tells them of this generation. Most are gone for good, so no answer is waited for. */
-    private void callOnFormerMembers(Request.Ask ask) {
+    private void callOnFormerMembers(Request.Ask ask) throws IOException {
         if (replica.leadingTerm().isPresent()) {
-            for (Peer former : FormerMembers.in(replica.table())) {
+            for (Peer former : replica.read(FormerMembers::in)) {
                 var _ = ask.send(transport, former, TIMEOUT);
             }
         }

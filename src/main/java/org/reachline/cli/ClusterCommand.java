@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.Limits;
 import org.reachline.cli.option.Members;
+import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.process.LocalCluster;
@@ -50,6 +51,7 @@ final class ClusterCommand {
     void up(
             @Mixin Folder folder,
             @Mixin Limits limits,
+            @Mixin Retention retention,
             @Option(
                             names = "--nodes",
                             paramLabel = "N",
@@ -64,7 +66,7 @@ final class ClusterCommand {
             throws IOException {
         checkArgument(nodes.orElse(1) > 0, "--nodes must be at least 1");
         LocalCluster cluster = folder.cluster();
-        cluster.up(nodes.orElse(0), port, limits.threadsOr(0), limits.memoryBytesOr(0));
+        cluster.up(nodes.orElse(0), port, limits.threadsOr(0), limits.memoryBytesOr(0), retention.daysOr(0));
         Path file = cluster.connectionFile();
         out().println(Words.count(cluster.ps().size(), "node") + " ready");
         out().println("Connection file: " + file);

@@ -12,7 +12,9 @@ import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.Identity;
 import org.reachline.cli.option.Limits;
+import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.process.HeapWatch;
@@ -44,8 +46,8 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "A folder of this node's own.")
     private Path data;
 
-    @Option(names = "--retention-days", paramLabel = "DAYS", description = "How long ended jobs are kept. Default: 30.")
-    private double retentionDays = 30;
+    @Mixin
+    private Retention retention;
 
     @Option(
             names = "--warm-up",
@@ -60,10 +62,11 @@ final class NodeCommand implements Callable<Integer> {
         Peer self = identity.self(cluster);
         System.getProperties().putIfAbsent(LOG_LEVEL, "info");
         String listenHost = identity.listenHost(self, cluster);
-        Duration retention =
-                Duration.ofSeconds(Math.round(retentionDays * Duration.ofDays(1).toSeconds()));
+        double retentionDays = retention.daysOr(LedgerLimits.DEFAULT.retention().toDays());
+        Duration kept = Duration.ofSeconds(
+                (long) Math.ceil(retentionDays * Duration.ofDays(1).toSeconds()));
         NodeConfig config =
-                new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), retention);
+                new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), kept);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         HeapWatch.start(ExitCode.NO_VERDICT);
         try (Node node = Node.start(config);

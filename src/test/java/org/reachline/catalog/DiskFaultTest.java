@@ -2,10 +2,12 @@ package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import com.google.common.primitives.Bytes;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +15,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +187,46 @@ class DiskFaultTest {
     }
 
     @Test
+    void aNewLeaderThatCannotStartItsLogFileDoesNotBlockTheCatalog() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            long next = await(() -> group.standing(leader)).last().index() + 1;
+            // Each term starts a new file. Whoever is elected cannot make it, until it has restarted.
+            for (String name : group.except(leader)) {
+                Files.createSymbolicLink(
+                        file(group, name, "/log_inprogress").resolveSibling("log_inprogress_" + next),
+                        root.resolve("no/room"));
+            }
+            group.stop(leader);
+            awaitTrue(() -> group.except(leader).stream()
+                    .anyMatch(name -> group.standing(name)
+                            .filter(standing -> standing.last().index() < next)
+                            .isEmpty()));
+            group.start(leader);
+            group.put("later", "written");
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aLeaderThatReadsARottedValueGivesWayAndGetsASoundCopy() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            String value = "x".repeat(20 << 20);
+            group.put("result", value);
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            Catalog.Lead lead = await(() -> group.member(leader).lead());
+            TestGroup.flipByte(await(() -> valueFile(group, leader)), 100);
+            assertThatThrownBy(() -> lead.get("result")).isInstanceOf(UnreadableException.class);
+            awaitTrue(() -> Files.exists(new CatalogFolder(group.folder(leader)).asideFolder()));
+            assertThat(group.get("result")).isEqualTo(value);
+            group.awaitAllCaughtUp();
+        }
+    }
+
+    @Test
     void anElectionThatCouldNotStoreItsVoteStartsAgain() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "kept");
@@ -193,6 +237,13 @@ class DiskFaultTest {
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(obstacle).doesNotExist();
         }
+    }
+
+    private static Optional<Path> valueFile(TestGroup group, String member) {
+        return Stream.of(group.folder(member).resolve("1/snapshots").toFile().listFiles())
+                .filter(file -> file.getName().endsWith(".values"))
+                .map(File::toPath)
+                .findFirst();
     }
 
     private static Path file(TestGroup group, String member, String part) throws IOException {

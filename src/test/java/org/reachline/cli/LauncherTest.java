@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -146,6 +148,54 @@ class LauncherTest {
         assertThat(folder.resolve("cluster/logs/node-1.log"))
                 .content()
                 .doesNotContain(ClusterFile.read(clusterFile()).credentials().secret());
+    }
+
+    /** Follows "Backups" in docs/catalog.md. */
+    @Test
+    void aBackupOfOneMemberRestoresTheWholeCluster() throws Exception {
+        Object[] up = {"cluster", "up", "--nodes", 3, "--threads", 1, "--data", "restored"};
+        List<String> client = List.of("env", "REACHLINE_CLUSTER=restored/cluster.json", "./reachline");
+        try {
+            reachline(up).expect(0);
+            String job = launch(client, "submit", pusher).expect(0).out().strip();
+            String result =
+                    launch(client, "result", "--wait", "--json", job).expect(1).out();
+            reachline("cluster", "down", "--data", "restored").expect(0);
+            launch(List.of("cp", "-a"), "restored/node-2/catalog", "backup").expect(0);
+            reachline(up).expect(0);
+            String lost = launch(client, "submit", pusher).expect(0).out().strip();
+
+            reachline("cluster", "down", "--data", "restored").expect(0);
+            launch(List.of("bash", "-c"), "rm -r restored/node-*/* && cp -a backup restored/node-1/catalog")
+                    .expect(0);
+            reachline(up).expect(0);
+            assertThat(launch(client, "result", "--json", job).expect(1).out()).isEqualTo(result);
+            launch(client, "result", lost).expect(2);
+            launch(client, "check", pusher).expect(1);
+        } finally {
+            reachline("cluster", "down", "--data", "restored").expect(0);
+        }
+    }
+
+    @Test
+    void aLocalClusterRemembersItsRetention() throws Exception {
+        List<String> up = List.of("./reachline", "cluster", "up", "--nodes", "1", "--threads", "1", "--data", "brief");
+        List<String> client = List.of("env", "REACHLINE_CLUSTER=brief/cluster.json", "./reachline");
+        try {
+            launch(up, "--retention-days", 0).expect(2);
+            launch(up, "--retention-days", 0.00001).expect(0);
+            launch(up, "--retention-days", 90).expect(2);
+            reachline("cluster", "down", "--data", "brief").expect(0);
+            launch(up).expect(0);
+            String job = launch(client, "submit", pusher).expect(0).out().strip();
+            assertTimeoutPreemptively(Duration.ofMinutes(2), () -> {
+                while (launch(client, "result", job).exitCode() != 2) {
+                    Thread.sleep(200);
+                }
+            });
+        } finally {
+            reachline("cluster", "down", "--data", "brief").expect(0);
+        }
     }
 
     @Test

@@ -6,7 +6,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
@@ -28,6 +27,7 @@ import org.reachline.store.Folders;
  */
 public record CatalogFolder(Path folder) {
     private static final int MOST_SET_ASIDE = 20;
+    private static final int DEPARTURE_VERSION = 1;
 
     /** Returns the copy of the latest generation, if this node has one. */
     public Optional<Copy> current() throws IOException {
@@ -46,12 +46,15 @@ public record CatalogFolder(Path folder) {
         publish(emptyCopy(group), group);
     }
 
+    /** Returns a table for {@link #seed} to start from, where there is no copy. */
+    public Table emptyTable() {
+        return new Snapshots(folder).newTable();
+    }
+
     /** Starts a generation with a table's contents, in place of any earlier generation. */
     public void seed(Group group, Table contents) throws IOException {
-        Table start = contents.copy();
-        start.moveTo(new Position(group.generation(), 1));
         Copy copy = emptyCopy(group);
-        copy.snapshots().write(start);
+        copy.snapshots().writeCopy(contents, new Position(group.generation(), 1));
         publish(copy, group);
     }
 
@@ -62,15 +65,15 @@ public record CatalogFolder(Path folder) {
 
     /** Notes that this node is no longer a member. */
     public void noteDeparture(Departure departure) throws IOException {
-        ChecksummedFile.write(departureFile(), body -> body.write(Cbor.write(departure)));
+        ChecksummedFile.write(departureFile(), DEPARTURE_VERSION, body -> body.write(Cbor.write(departure)));
     }
 
     /** A note that is damaged counts as lost, as on a wiped disk. */
     public Optional<Departure> departure() throws IOException {
         try {
-            return Optional.of(
-                    ChecksummedFile.read(departureFile(), body -> Cbor.read(body.readAllBytes(), Departure.class)));
-        } catch (NoSuchFileException | DamageException _) {
+            return Optional.of(ChecksummedFile.read(
+                    departureFile(), DEPARTURE_VERSION, (_, body) -> Cbor.read(body.readAllBytes(), Departure.class)));
+        } catch (DamageException _) {
             return Optional.empty();
         }
     }

@@ -6,6 +6,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of puts and deletes: for each a mark, the key and, for a put, the value. Forms that are joined apply
@@ -14,6 +15,12 @@ import java.util.Set;
 public final class Changes {
     private static final int PUT = 1;
     private static final int DELETE = 2;
+
+    /** Takes one change after another. */
+    interface Sink {
+        /** The value of a deleted key is null. */
+        void accept(String key, byte @Nullable [] value) throws IOException;
+    }
 
     private Changes() {}
 
@@ -28,7 +35,8 @@ public final class Changes {
         return bytes.toByteArray();
     }
 
-    static void write(Map<String, byte[]> puts, Set<String> deletes, DataOutputStream output) throws IOException {
+    private static void write(Map<String, byte[]> puts, Set<String> deletes, DataOutputStream output)
+            throws IOException {
         for (String key : deletes) {
             output.write(DELETE);
             output.writeUTF(key);
@@ -41,16 +49,16 @@ public final class Changes {
         }
     }
 
-    /** Applies all changes up to the end of the input. */
-    static void apply(DataInputStream input, Map<String, byte[]> entries) throws IOException {
+    /** Reads all changes up to the end of the input. */
+    static void read(DataInputStream input, Sink sink) throws IOException {
         for (int mark = input.read(); mark >= 0; mark = input.read()) {
             String key = input.readUTF();
             if (mark == DELETE) {
-                entries.remove(key);
+                sink.accept(key, null);
             } else {
                 byte[] value = new byte[input.readInt()];
                 input.readFully(value);
-                entries.put(key, value);
+                sink.accept(key, value);
             }
         }
     }

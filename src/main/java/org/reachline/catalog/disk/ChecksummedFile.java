@@ -15,7 +15,6 @@ import org.reachline.store.DurableFiles;
 
 /** A durable file of a format version, a body and the CRC-32C of both. */
 final class ChecksummedFile {
-    private static final int VERSION = 1;
     private static final int BUFFER_BYTES = 64 << 10;
 
     interface Writer {
@@ -23,15 +22,15 @@ final class ChecksummedFile {
     }
 
     interface Reader<T> {
-        T read(DataInputStream body) throws IOException;
+        T read(int version, DataInputStream body) throws IOException;
     }
 
     private ChecksummedFile() {}
 
-    static void write(Path file, Writer writer) throws IOException {
+    static void write(Path file, int version, Writer writer) throws IOException {
         DurableFiles.Content content = output -> {
             var body = new DataOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
-            body.writeInt(VERSION);
+            body.writeInt(version);
             writer.write(body);
             body.flush();
         };
@@ -39,20 +38,23 @@ final class ChecksummedFile {
     }
 
     /** Reads the body, once the whole file has proved intact. */
-    static <T> T read(Path file, Reader<T> reader) throws IOException {
+    static <T> T read(Path file, int newestVersion, Reader<T> reader) throws IOException {
         verify(file);
         try (InputStream input = Files.newInputStream(file)) {
             var body = new DataInputStream(new BufferedInputStream(beforeChecksum(file, input), BUFFER_BYTES));
             int version = body.readInt();
-            if (version != VERSION) {
-                throw new IOException(
-                        "%s has format version %d, and this release reads only %d".formatted(file, version, VERSION));
+            if (version > newestVersion) {
+                throw new IOException("%s has format version %d, and this release reads only up to %d"
+                        .formatted(file, version, newestVersion));
             }
-            return reader.read(body);
+            return reader.read(version, body);
         }
     }
 
     static void verify(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            throw new DamageException(file + " is missing");
+        }
         if (Files.size(file) < 2 * Integer.BYTES) {
             throw new DamageException(file + " is cut short");
         }

@@ -1,13 +1,17 @@
 package org.reachline.catalog.disk;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.store.Cbor;
+import org.reachline.store.Folders;
 
 /** The folder of a member's copy of one generation. The copy exists once its group file does. */
 public record Copy(Path folder) {
+    private static final int GROUP_VERSION = 1;
+
     public Snapshots snapshots() {
         return new Snapshots(folder.resolve("snapshots"));
     }
@@ -15,6 +19,21 @@ public record Copy(Path folder) {
     /** Returns the folder for a snapshot that is still arriving. */
     public Path arriving() {
         return folder.resolve("arriving");
+    }
+
+    /** Deletes what is left of snapshots that never arrived whole, and of those that one was replacing. */
+    public void clearArrivals() throws IOException {
+        Folders.deleteIfExists(arriving());
+        for (Path entry : MoreFiles.listFiles(folder)) {
+            if (entry.getFileName().toString().startsWith("snapshots.tmp")) {
+                Folders.deleteIfExists(entry);
+            }
+        }
+    }
+
+    /** Returns the space that is left on this copy's disk. */
+    public long freeBytes() {
+        return folder.toFile().getUsableSpace();
     }
 
     /** Returns the folder of Ratis's own files. */
@@ -27,11 +46,12 @@ public record Copy(Path folder) {
     }
 
     public Group readGroup() throws IOException {
-        return ChecksummedFile.read(groupFile(), body -> Cbor.read(body.readAllBytes(), Group.class));
+        return ChecksummedFile.read(
+                groupFile(), GROUP_VERSION, (_, body) -> Cbor.read(body.readAllBytes(), Group.class));
     }
 
     public void writeGroup(Group group) throws IOException {
-        ChecksummedFile.write(groupFile(), body -> body.write(Cbor.write(group)));
+        ChecksummedFile.write(groupFile(), GROUP_VERSION, body -> body.write(Cbor.write(group)));
     }
 
     boolean exists() {

@@ -2,30 +2,67 @@ package org.reachline.catalog.disk;
 
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.protocol.Position;
 
-/** The catalog's keys and values as of one position in the log. Thread-safe; a reader sees all of a write or none. */
+/**
+ * The catalog's keys and values as of one position in the log. The keys and the latest values are on the heap, and all
+ * other values in {@link ValueFiles}.
+ *
+ * <p>Any thread may read, and sees all of a write or none. One thread at a time may change it. No reader waits while a
+ * file is written.
+ */
 public final class Table {
-    private final NavigableMap<String, byte[]> entries = new TreeMap<>();
+    private final ValueFiles files;
+    private final NavigableMap<String, Value> entries = new TreeMap<>();
     private Position position = Position.NONE;
     private long changedAtMillis;
+    private long heapBytes;
+    private long freedBytes;
 
-    public synchronized Optional<byte[]> get(String key) {
-        return Optional.ofNullable(entries.get(key));
+    Table(ValueFiles files) {
+        this.files = files;
     }
 
-    public synchronized SortedMap<String, byte[]> scan(String prefix) {
-        SortedMap<String, byte[]> found = new TreeMap<>();
+    Table(ValueFiles files, TableIndex index) {
+        this(files);
+        index.entries().forEach(this::set);
+        position = index.position();
+        changedAtMillis = index.changedAtMillis();
+    }
+
+    /** Throws {@link DamageException} if the value has changed on disk. */
+    public synchronized Optional<byte[]> get(String key) throws IOException {
+        return switch (entries.get(key)) {
+            case null -> Optional.empty();
+            case Value.OnHeap(byte[] bytes) -> Optional.of(bytes);
+            case Value.InFile place -> Optional.of(files.read(place));
+        };
+    }
+
+    /** Returns the keys with a prefix, and the size of each one's value. */
+    public synchronized SortedMap<String, Integer> sizes(String prefix) {
+        SortedMap<String, Integer> found = new TreeMap<>();
         entries.tailMap(prefix).entrySet().stream()
                 .takeWhile(entry -> entry.getKey().startsWith(prefix))
-                .forEach(entry -> found.put(entry.getKey(), entry.getValue()));
+                .forEach(entry -> found.put(entry.getKey(), entry.getValue().length()));
+        return found;
+    }
+
+    public synchronized SortedMap<String, byte[]> scan(String prefix) throws IOException {
+        SortedMap<String, byte[]> found = new TreeMap<>();
+        for (String key : sizes(prefix).keySet()) {
+            found.put(key, get(key).orElseThrow());
+        }
         return found;
     }
 
@@ -38,10 +75,15 @@ public final class Table {
         return changedAtMillis;
     }
 
+    /** Returns how much of the files has gone out of use since the last snapshot, and waits for the next. */
+    public synchronized long freedBytes() {
+        return freedBytes;
+    }
+
     /** Applies {@link Changes} that were made at a time. */
     public synchronized void apply(byte[] changes, long madeAtMillis) throws IOException {
         if (changes.length > 0) {
-            Changes.apply(new DataInputStream(new ByteArrayInputStream(changes)), entries);
+            Changes.read(new DataInputStream(new ByteArrayInputStream(changes)), this::put);
             changedAtMillis = madeAtMillis;
         }
     }
@@ -50,27 +92,62 @@ public final class Table {
         position = reached;
     }
 
-    /** Returns a copy that shares the values. */
-    public synchronized Table copy() {
-        Table copy = new Table();
-        copy.entries.putAll(entries);
-        copy.position = position;
-        copy.changedAtMillis = changedAtMillis;
-        return copy;
+    /** Moves the latest values from the heap to a file, if they are enough for one. */
+    public void spill() throws IOException {
+        if (heapBytes() >= ValueFiles.FILE_BYTES) {
+            moveToNewFile(List.of());
+        }
     }
 
-    synchronized void writeTo(DataOutputStream output) throws IOException {
-        output.writeLong(position.term());
-        output.writeLong(position.index());
-        output.writeLong(changedAtMillis);
-        Changes.write(entries, Set.of(), output);
+    /** Returns a copy that shares the files, so it lasts only until the next snapshot. */
+    public Table copy() {
+        return new Table(files, index());
     }
 
-    static Table readFrom(DataInputStream input) throws IOException {
-        Table table = new Table();
-        table.position = new Position(input.readLong(), input.readLong());
-        table.changedAtMillis = input.readLong();
-        Changes.apply(input, table.entries);
-        return table;
+    /** Sets a value, or with null deletes it. */
+    void put(String key, byte @Nullable [] bytes) {
+        set(key, bytes == null ? null : new Value.OnHeap(bytes));
+    }
+
+    /** Leaves no value on the heap, takes along what is left in mostly unused files, and returns the index. */
+    TableIndex compact() throws IOException {
+        moveToNewFile(index().sparseFiles());
+        return index();
+    }
+
+    synchronized void noteSnapshot() {
+        freedBytes = 0;
+    }
+
+    private void moveToNewFile(Collection<Long> emptied) throws IOException {
+        List<String> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        for (Map.Entry<String, Value> entry : index().entries().entrySet()) {
+            if (!(entry.getValue() instanceof Value.InFile place) || emptied.contains(place.file())) {
+                keys.add(entry.getKey());
+                values.add(get(entry.getKey()).orElseThrow());
+            }
+        }
+        List<Value.InFile> places = keys.isEmpty() ? List.of() : files.write(values);
+        for (int i = 0; i < keys.size(); i++) {
+            set(keys.get(i), places.get(i));
+        }
+    }
+
+    private synchronized void set(String key, @Nullable Value value) {
+        switch (value == null ? entries.remove(key) : entries.put(key, value)) {
+            case null -> {}
+            case Value.OnHeap old -> heapBytes -= old.length();
+            case Value.InFile old -> freedBytes += old.length();
+        }
+        heapBytes += value instanceof Value.OnHeap ? value.length() : 0;
+    }
+
+    private synchronized long heapBytes() {
+        return heapBytes;
+    }
+
+    private synchronized TableIndex index() {
+        return new TableIndex(position, changedAtMillis, new TreeMap<>(entries));
     }
 }

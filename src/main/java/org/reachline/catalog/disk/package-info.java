@@ -1,2 +1,2 @@
-/** A member's copy of the catalog: the table in memory, and the checksummed files that it is kept in. */
+/** A member's copy of the catalog: the table, and the checksummed files that it is kept in. */
 package org.reachline.catalog.disk;

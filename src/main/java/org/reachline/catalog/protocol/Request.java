@@ -63,7 +63,8 @@ public sealed interface Request<R> {
             SNAPSHOT
         }
 
-        public record Reply(long ticket, byte[] message) {}
+        /** Also tells how much space is left on the answering member's disk. */
+        public record Reply(long ticket, long freeBytes, byte[] message) {}
 
         @Override
         public Class<Raft.Reply> replyType() {

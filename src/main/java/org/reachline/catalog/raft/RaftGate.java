@@ -38,14 +38,14 @@ final class RaftGate {
         this.replica = replica;
     }
 
-    Request.Raft.Reply answer(Request.Raft call) throws IOException {
+    byte[] answer(Request.Raft call) throws IOException {
         Floor floor = Votes.floor(guard);
         MessageLite reply = switch (call.kind()) {
             case VOTE -> vote(floor, call.ticket(), RequestVoteRequestProto.parseFrom(call.message()));
             case APPEND -> append(floor, AppendEntriesRequestProto.parseFrom(call.message()));
             case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
         };
-        return new Request.Raft.Reply(guard.ticket(), reply.toByteArray());
+        return reply.toByteArray();
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {
@@ -85,12 +85,12 @@ final class RaftGate {
         InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
         Position position = RaftTypes.position(chunk.getTermIndex());
         if (chunk.getRequestIndex() == 0) {
-            machine.clearArrivals();
+            machine.snapshots().clearArrivals();
             dropConflictingEntries(position);
         }
         InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
-        if (chunk.getDone() && reply.getResult() == InstallSnapshotResult.SUCCESS) {
-            machine.syncSnapshot(position);
+        if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            machine.snapshots().syncArrival(chunk);
         }
         return reply;
     }

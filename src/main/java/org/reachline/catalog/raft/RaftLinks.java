@@ -3,6 +3,7 @@ package org.reachline.catalog.raft;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class RaftLinks implements RaftServerRpc {
     private final AtomicInteger idleLooks = new AtomicInteger();
     private final Tickets tickets = new Tickets();
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
 
     RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine) {
         this.transport = transport;
@@ -63,6 +65,11 @@ final class RaftLinks implements RaftServerRpc {
                 && replica.group().member(follower.getId().toString()).isPresent()) {
             replica.fail("its log cannot be sent to " + follower.getId());
         }
+    }
+
+    /** Returns the disk space that a member last told of. One that has not answered yet is taken to have plenty. */
+    long freeBytes(String member) {
+        return freeBytes.getOrDefault(member, Long.MAX_VALUE);
     }
 
     /** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
@@ -104,14 +111,13 @@ final class RaftLinks implements RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        if (request.getSnapshotChunk().getRequestIndex() == 1
-                || (request.getSnapshotChunk().getRequestIndex() == 0
-                        && request.getSnapshotChunk().getDone())) {
-            machine.verifySnapshot();
-        }
         try {
-            return InstallSnapshotReplyProto.parseFrom(
-                    call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, 0, request));
+            for (Path file : machine.snapshots().filesEndingIn(request.getSnapshotChunk())) {
+                machine.verify(file);
+            }
+            byte[] reply = call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, 0, request);
+            machine.snapshots().noteSending();
+            return InstallSnapshotReplyProto.parseFrom(reply);
         } catch (InterruptedIOException e) {
             throw e;
         } catch (IOException e) {
@@ -136,6 +142,7 @@ final class RaftLinks implements RaftServerRpc {
                 .send(transport, peer, TIMEOUT)
                 .thenApply(answer -> {
                     tickets.note(name, answer.ticket());
+                    freeBytes.put(name, answer.freeBytes());
                     return answer.message();
                 });
         return IOUtils.getFromFuture(reply, () -> "a call to " + name);

@@ -2,11 +2,12 @@ package org.reachline.catalog.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -16,7 +17,6 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
@@ -36,7 +36,13 @@ import org.reachline.transport.Transport;
  * one that starts from the disk. Thread-safe.
  */
 public final class Replica implements AutoCloseable {
+    /** A look at the table. */
+    public interface Reader<T> {
+        T read(Table table) throws IOException;
+    }
+
     private final Peer self;
+    private final Copy copy;
     private final long generation;
     private final Tuning tuning;
     private final Guard guard = new Guard();
@@ -57,10 +63,11 @@ public final class Replica implements AutoCloseable {
     /** Starts from a copy. Throws {@link DamageException} if that is damaged. */
     public Replica(Transport transport, Copy copy, Tuning tuning) throws IOException {
         Group group = copy.readGroup();
+        this.copy = copy;
         this.tuning = tuning;
         self = transport.self();
         generation = group.generation();
-        machine = new TableMachine(copy, group);
+        machine = new TableMachine(copy, group, this::fail);
         watermark = copy.readWatermark();
         links = new RaftLinks(transport, guard, this, machine);
         RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
@@ -74,9 +81,26 @@ public final class Replica implements AutoCloseable {
         return guard;
     }
 
-    /** Returns the table with all entries that this member knows to be committed. */
-    public Table table() {
-        return machine.table();
+    /**
+     * Reads the table, with all entries that this member knows to be committed. A failure ends this run, so that the
+     * next one checks the whole copy.
+     */
+    public <T> T read(Reader<T> reader) throws IOException {
+        try {
+            return reader.read(machine.table());
+        } catch (IOException e) {
+            fail("it cannot read its copy: " + e.getMessage());
+            throw e;
+        }
+    }
+
+    /** Returns how much disk space a majority of the members have left, as far as this member has heard. */
+    public long freeBytesOfMajority() {
+        List<Long> free = group().names().stream()
+                .map(name -> name.equals(self.name()) ? copy.freeBytes() : links.freeBytes(name))
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        return free.get(free.size() / 2);
     }
 
     /** Returns the members. While one is added or removed, that one is among them. */
@@ -153,7 +177,8 @@ public final class Replica implements AutoCloseable {
             }
             checkState(failure().isEmpty(), "this member has stopped: %s", failure);
             checkState(call.group().generation() == generation, "the catalog has been recovered since");
-            return gate.answer(call);
+            byte[] reply = gate.answer(call);
+            return new Request.Raft.Reply(guard.ticket(), copy.freeBytes(), reply);
         }
     }
 
@@ -161,7 +186,7 @@ public final class Replica implements AutoCloseable {
     public void write(long term, byte[] changes) throws IOException {
         client.write(term, changes);
         if (group().members().size() == 1) {
-            watermark.raise(table().position().index());
+            watermark.raise(machine.table().position().index());
         }
     }
 
@@ -201,6 +226,7 @@ public final class Replica implements AutoCloseable {
         if (machine.isSnapshotDue(tuning.snapshotAfterBytes())) {
             client.requestSnapshot();
         }
+        machine.scrub();
         if (links.hasStoppedCanvassing(division.getInfo().isCandidate())) {
             fail("its election has stopped");
         }
@@ -210,18 +236,14 @@ public final class Replica implements AutoCloseable {
     public Table stopWithWholeLog() throws IOException {
         synchronized (calls) {
             fail("it starts a new generation");
-            Replay replay = new Replay(machine.copyTable());
-            RaftLog log = division.getRaftLog();
-            for (long index = replay.table().position().index() + 1; index < log.getNextIndex(); index++) {
-                replay.apply(requireNonNull(log.get(index), "an entry of the log is missing"));
-            }
-            return replay.table();
+            return machine.freezeWithWholeLog(division.getRaftLog());
         }
     }
 
     @Override
     public void close() {
         fail("it is closed");
+        machine.freeze();
         RaftServers.close(division);
     }
 

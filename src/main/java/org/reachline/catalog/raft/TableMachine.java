@@ -1,13 +1,18 @@
 package org.reachline.catalog.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -16,11 +21,13 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.Snapshot;
+import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
@@ -34,20 +41,32 @@ final class TableMachine extends BaseStateMachine {
     /** Roughly the memory that Ratis holds for each entry, so that empty entries lead to a snapshot too. */
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
+    /** A new snapshot would break off the sending of the old one, so it waits for up to this many times as much log. */
+    private static final int DELAY_WHILE_SENDING = 16;
+
+    /** One file in this time checks a full catalog about three times a day. */
+    private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
+
     private final Copy copy;
+    private final Consumer<String> onFailure;
+    private final Stopwatch sinceScrub = Stopwatch.createStarted();
     private final Path logFolder;
     private final SnapshotStorage snapshots;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile Replay replay;
     private volatile boolean installing;
+    private boolean frozen;
+    private int scrubs;
     private Group storedGroup;
     private List<Path> syncedLogFiles = List.of();
 
-    TableMachine(Copy copy, Group group) throws IOException {
+    TableMachine(Copy copy, Group group, Consumer<String> onFailure) throws IOException {
         this.copy = copy;
+        this.onFailure = onFailure;
         logFolder = RaftServers.files(copy, group);
         storedGroup = group;
         snapshots = new SnapshotStorage(copy);
+        snapshots.clearArrivals();
         replay = load();
     }
 
@@ -55,18 +74,34 @@ final class TableMachine extends BaseStateMachine {
         return replay.table();
     }
 
-    /** Returns a copy of the table, between two entries. */
-    synchronized Table copyTable() {
-        return table().copy();
+    SnapshotStorage snapshots() {
+        return snapshots;
+    }
+
+    /** Leaves the snapshots' folder alone from now on, since Ratis may outlive its run. */
+    synchronized void freeze() {
+        frozen = true;
+    }
+
+    /** Freezes, and returns a copy of the table after all entries of the log, committed or not. */
+    Table freezeWithWholeLog(RaftLog log) throws IOException {
+        freeze();
+        Replay rest = new Replay(copyTable());
+        for (long index = rest.table().position().index() + 1; index < log.getNextIndex(); index++) {
+            rest.apply(requireNonNull(log.get(index), "an entry of the log is missing"));
+        }
+        return rest.table();
     }
 
     Position snapshotPosition() {
         return snapshots.position();
     }
 
-    /** Waits for as much log as the snapshot is large, so that snapshots cost no more than the writes. */
+    /** Waits until it frees as much space as its index takes, so that snapshots cost no more than the writes. */
     boolean isSnapshotDue(long leastBytes) {
-        return bytesSinceSnapshot.get() >= Math.max(leastBytes, snapshots.sizeBytes());
+        long dueBytes = Math.max(leastBytes, snapshots.indexBytes());
+        return bytesSinceSnapshot.get() + table().freedBytes()
+                >= dueBytes * (snapshots.isSending() ? DELAY_WHILE_SENDING : 1);
     }
 
     @Override
@@ -79,6 +114,9 @@ final class TableMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         try {
             boolean applied = replay.apply(entry);
+            if (mayWrite()) {
+                table().spill();
+            }
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             bytesSinceSnapshot.addAndGet(ENTRY_OVERHEAD_BYTES + entry.getSerializedSize());
             return CompletableFuture.completedFuture(applied ? APPLIED : Message.EMPTY);
@@ -86,6 +124,12 @@ final class TableMachine extends BaseStateMachine {
             // Thrown, it closes the server. As a failed future it would be skipped, and the copies would differ.
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** After one failed write, Ratis fails all later ones and otherwise carries on, even as the leader. */
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        onFailure.accept("it cannot write its log: " + Throwables.getRootCause(cause));
     }
 
     @Override
@@ -134,36 +178,46 @@ final class TableMachine extends BaseStateMachine {
 
     @Override
     public synchronized long takeSnapshot() throws IOException {
-        if (installing) {
+        if (!mayWrite()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
-        Table table = copyTable();
-        copy.snapshots().write(table);
-        snapshots.publish(table.position());
+        try {
+            snapshots.publish(copy.snapshots().write(table()));
+        } catch (DamageException e) {
+            onFailure.accept(String.valueOf(e.getMessage()));
+            throw e;
+        }
         bytesSinceSnapshot.set(0);
-        return table.position().index();
+        return table().position().index();
     }
 
-    /** Throws if the snapshot that is about to be sent has rotted, after writing a sound one for the next try. */
-    synchronized void verifySnapshot() throws IOException {
+    /**
+     * Throws if a file of the snapshot has rotted. The index is then written anew from memory. Values cannot be, so this
+     * run ends, and the next one sets the copy aside.
+     */
+    synchronized void verify(Path file) throws IOException {
+        List<Path> files = snapshots.files();
         try {
-            copy.snapshots().verify(snapshots.position());
-        } catch (DamageException | NoSuchFileException e) {
-            takeSnapshot();
+            if (mayWrite() && files.contains(file)) {
+                Snapshot.verify(file);
+            }
+        } catch (DamageException e) {
+            if (file.equals(files.getFirst())) {
+                takeSnapshot();
+            } else {
+                onFailure.accept(String.valueOf(e.getMessage()));
+            }
             throw e;
         }
     }
 
-    /** Deletes what is left of snapshots that never arrived whole. */
-    void clearArrivals() throws IOException {
-        FileUtils.deleteFully(copy.arriving());
-    }
-
-    /** Makes a snapshot durable that has just arrived, which Ratis does not. */
-    void syncSnapshot(Position position) throws IOException {
-        DurableFiles.sync(copy.snapshots().file(position));
-        DurableFiles.sync(copy.snapshots().folder());
-        DurableFiles.sync(copy.folder());
+    /** Verifies the next file if it is time, so that rot is found while other members have a sound copy. One thread. */
+    void scrub() throws IOException {
+        List<Path> files = snapshots.files();
+        if (sinceScrub.elapsed().compareTo(SCRUB_PAUSE) >= 0 && !files.isEmpty()) {
+            sinceScrub.reset().start();
+            verify(files.get(scrubs++ % files.size()));
+        }
     }
 
     @Override
@@ -182,9 +236,19 @@ final class TableMachine extends BaseStateMachine {
         installing = false;
     }
 
+    /** Returns a copy of the table, between two entries. */
+    private synchronized Table copyTable() {
+        return table().copy();
+    }
+
+    private boolean mayWrite() {
+        return !installing && !frozen;
+    }
+
     private Replay load() throws IOException {
-        Table table = copy.snapshots().read();
-        snapshots.publish(table.position());
+        Snapshots.Opened opened = copy.snapshots().open();
+        opened.snapshot().ifPresent(snapshots::publish);
+        Table table = opened.table();
         setLastAppliedTermIndex(RaftTypes.termIndex(table.position()));
         bytesSinceSnapshot.set(0);
         return new Replay(table);

@@ -2,9 +2,6 @@ package org.reachline.cluster.jobs;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -16,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.Result;
@@ -27,6 +23,7 @@ import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A job and a result show only once they are durable, and a job gets one result. A failed write ends the lead, and
  * this ledger with it: the futures that waited for the write then never complete.
+ *
+ * <p>A job stays for its whole retention. Its sources, verdicts and result are read from the catalog when they are needed.
  */
 public final class JobLedger {
     private static final Logger LOG = LoggerFactory.getLogger(JobLedger.class);
@@ -42,78 +41,99 @@ public final class JobLedger {
     private static final String END = "end/";
     private static final String RESULT = "result/";
 
-    /** A result stays at least this long, so that its owner can fetch it however full the catalog is. */
-    private static final Duration LEAST_RETENTION = Duration.ofMinutes(10);
+    private static final int MOST_FORGOTTEN_AT_ONCE = 100;
 
-    private static final int MOST_FORGOTTEN_AT_ONCE = 200;
+    /** A change of leader can prolong retention by this much, and take the shorter time off an open job's age. */
+    private static final Duration STORE_UPTIME_WHILE_IDLE = Duration.ofMinutes(1);
+
+    private static final Duration STORE_UPTIME_WHILE_BUSY = Duration.ofSeconds(5);
+
+    private record OwnersKey(String owner, String key) {}
 
     private final Catalog.Lead lead;
     private final Environment environment;
-    private final LedgerLimits limits;
-    private final SourceFiles files;
+    private final Duration retention;
+    private final Footprint footprint = new Footprint();
+    private final Admission admission;
+    private final SourceParts parts;
+    private final UptimeClock uptime;
     private final LinkedHashMap<String, LedgerEntry> entries = new LinkedHashMap<>();
+    private final Map<OwnersKey, LedgerEntry> byKey = new HashMap<>();
     private final Deque<LedgerEntry> ended = new ArrayDeque<>();
-    private final Multiset<String> openByOwner = HashMultiset.create();
-    private long resultBytes;
     private long nextSequence;
 
     public JobLedger(Catalog.Lead lead, Environment environment, LedgerLimits limits) {
         this.lead = lead;
         this.environment = environment;
-        this.limits = limits;
-        this.files = new SourceFiles(lead);
-        lead.scan(JOB).values().stream()
-                .map(value -> Records.read(value, JobRecord.class))
+        retention = limits.retention();
+        admission = new Admission(lead, limits, footprint);
+        parts = new SourceParts(lead, footprint);
+        uptime = new UptimeClock(lead, environment);
+        lead.sizes(JOB).keySet().stream()
+                .map(key -> inherit(Records.get(lead, key)))
                 .sorted(Comparator.comparingLong(JobRecord::sequence))
                 .forEach(job -> enter(job).accepted().complete(null));
-        lead.scan(END).entrySet().stream()
-                .map(end -> Map.entry(
-                        entry(end.getKey().substring(END.length())), Records.read(end.getValue(), EndRecord.class)))
-                .sorted(Comparator.comparingLong(end -> end.getValue().endedMillis()))
-                .forEach(end -> close(end.getKey(), end.getValue()));
+        lead.sizes(END).keySet().stream()
+                .map(key -> requireNonNull(entries.get(key.substring(END.length()))))
+                .map(entry -> Map.entry(entry, endRecord(entry.job()).brief()))
+                .sorted(Comparator.comparingLong(end -> end.getValue().endedUptimeMillis()))
+                .forEach(end -> {
+                    uptime.notBefore(end.getValue().endedUptimeMillis());
+                    close(end.getKey(), end.getValue());
+                });
     }
 
-    /** Records a job, or finds that it is recorded. Throws {@link RefusedException} if there is no room for it. */
+    /**
+     * Records a job, or finds the one with its owner and key, whose id may be another. Throws {@link RefusedException} if
+     * there is no room for it.
+     */
     public LedgerEntry submit(JobSpec spec) {
-        Map<String, String> digests = new TreeMap<>(Maps.transformValues(spec.files(), SourceFiles::digest));
-        LedgerEntry known = entries.get(spec.id());
+        LedgerEntry known = byKey.get(new OwnersKey(spec.owner(), spec.key()));
         if (known != null) {
             JobRecord job = known.job();
-            if (!job.files().equals(digests)
-                    || !job.main().equals(spec.main())
+            String fingerprint =
+                    job.fingerprint().isEmpty() ? spec(job).sources().fingerprint() : job.fingerprint();
+            if (!fingerprint.equals(spec.sources().fingerprint())
                     || !job.options().equals(spec.options())) {
                 throw new ConflictException("this key was already used for a different job, " + job.id());
             }
             return known;
         }
-        requireRoom(spec);
+        admission.requireRoom(spec);
         JobRecord job = new JobRecord(
                 spec.id(),
                 spec.key(),
                 spec.owner(),
                 spec.model(),
                 spec.options(),
-                spec.main(),
-                digests,
-                spec.links(),
+                spec.sources().fingerprint(),
                 nextSequence,
-                environment.wallMillis());
+                environment.wallMillis(),
+                uptime.nowMillis());
         Map<String, byte[]> puts = new HashMap<>();
-        spec.files().forEach((name, file) -> files.store(requireNonNull(digests.get(name)), file, puts));
-        puts.put(JOB + job.id(), Records.write(job));
+        byte[] record = Records.write(
+                new StoredJob.Current(job, parts.store(spec.sources().parts(), puts)));
+        puts.put(JOB + job.id(), record);
+        footprint.addJob(job, record.length);
         LedgerEntry entry = enter(job);
         write(puts, Set.of(), () -> entry.accepted().complete(null));
         return entry;
+    }
+
+    /** Tells whether a submission's owner has used its key. */
+    public boolean knowsKey(JobSpec spec) {
+        return byKey.containsKey(new OwnersKey(spec.owner(), spec.key()));
     }
 
     /** Gives a job its result, unless it has one. */
     public void end(LedgerEntry entry, JobEnding ending) {
         if (entry.claimEnding()) {
             String id = entry.job().id();
-            EndRecord end = new EndRecord(ending.status(), environment.wallMillis(), ending.verdicts(), ending.size());
+            EndRecord end = new EndRecord(
+                    ending.status(), environment.wallMillis(), uptime.nowMillis(), ending.verdicts(), ending.size());
             Map<String, byte[]> puts =
                     Map.of(END + id, Records.write(end), RESULT + id, Records.write(ending.result()));
-            write(puts, Set.of(), () -> close(entry, end));
+            write(puts, Set.of(), () -> close(entry, end.brief()));
         }
     }
 
@@ -138,29 +158,36 @@ public final class JobLedger {
         return ended.size();
     }
 
+    /** Returns for how long the cluster has worked since a job was submitted, whatever the dates say. */
+    public long ageMillis(JobRecord job) {
+        return uptime.nowMillis() - job.submittedUptimeMillis();
+    }
+
     public JobSpec spec(JobRecord job) {
-        Map<String, Packed> contents = new TreeMap<>(Maps.transformValues(job.files(), files::read));
-        return new JobSpec(
-                job.id(), job.key(), job.owner(), job.model(), job.options(), job.main(), contents, job.links());
+        PackedSources sources =
+                StoredJob.read(Records.get(lead, JOB + job.id())).sources(parts::read);
+        return new JobSpec(job.id(), job.key(), job.owner(), job.model(), job.options(), sources);
     }
 
-    /** Returns the {@link Result} of a job that has ended. */
+    /** Reads how a job has ended. */
+    public EndRecord endRecord(JobRecord job) {
+        return Records.read(Records.get(lead, END + job.id()), EndRecord.class);
+    }
+
+    /** Reads the {@link Result} of a job that has ended. */
     public Packed result(JobRecord job) {
-        return Records.read(lead.get(RESULT + job.id()).orElseThrow(), Packed.class);
+        return Records.read(Records.get(lead, RESULT + job.id()), Packed.class);
     }
 
-    /**
-     * Forgets the jobs that are past their retention, and as many more as it takes to keep a quarter of the room free.
-     */
+    /** Lets time pass, and forgets the jobs that are past their retention. Is to be called about twice a second. */
     public void forgetOldJobs() {
+        uptime.advance();
+        if (!entries.isEmpty()) {
+            uptime.storeEvery(ended.size() < entries.size() ? STORE_UPTIME_WHILE_BUSY : STORE_UPTIME_WHILE_IDLE);
+        }
         Set<String> deletes = new HashSet<>();
         for (int count = 0; count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst()); count++) {
-            LedgerEntry entry = ended.removeFirst();
-            String id = entry.job().id();
-            entries.remove(id);
-            resultBytes -= entry.ended().join().bytes();
-            files.release(entry.job(), deletes);
-            deletes.addAll(List.of(JOB + id, END + id, RESULT + id));
+            forget(ended.removeFirst(), deletes);
         }
         if (!deletes.isEmpty()) {
             write(Map.of(), deletes, () -> {});
@@ -168,50 +195,42 @@ public final class JobLedger {
     }
 
     private boolean expired(LedgerEntry entry) {
-        long ageMillis = environment.wallMillis() - entry.ended().join().endedMillis();
-        boolean crowded = ended.size() > limits.endedJobs() || bytes() > limits.bytes() / 4 * 3;
-        return ageMillis > limits.retention().toMillis() || (crowded && ageMillis > LEAST_RETENTION.toMillis());
+        return uptime.nowMillis() - entry.ended().join().endedUptimeMillis() > retention.toMillis();
     }
 
-    private void requireRoom(JobSpec spec) {
-        if (openByOwner.count(spec.owner()) >= limits.openJobsOfOneOwner()) {
-            throw overloaded(spec.owner() + " already has " + limits.openJobsOfOneOwner() + " unfinished jobs");
-        }
-        if (openByOwner.size() >= limits.openJobs()) {
-            throw overloaded("it already has " + limits.openJobs() + " unfinished jobs");
-        }
-        if (bytes() + spec.size() > limits.bytes()) {
-            throw overloaded(
-                    "unfinished and recent jobs fill its " + (limits.bytes() >> 20) + " MiB for models and results");
-        }
+    private void forget(LedgerEntry entry, Set<String> deletes) {
+        JobRecord job = entry.job();
+        byte[] record = Records.get(lead, JOB + job.id());
+        entries.remove(job.id());
+        byKey.remove(new OwnersKey(job.owner(), job.key()));
+        footprint.removeJob(job, (long) record.length + entry.ended().join().bytes());
+        parts.release(StoredJob.read(record).digests(), deletes);
+        deletes.addAll(List.of(JOB + job.id(), END + job.id(), RESULT + job.id()));
     }
 
-    private static RefusedException overloaded(String cause) {
-        return new RefusedException("the cluster is overloaded: " + cause + "; submit again later");
-    }
-
-    private long bytes() {
-        return files.bytes() + resultBytes;
-    }
-
-    private LedgerEntry entry(String id) {
-        return requireNonNull(entries.get(id));
+    private JobRecord inherit(byte[] record) {
+        StoredJob stored = StoredJob.read(record);
+        JobRecord job = stored.job();
+        parts.retain(stored.digests());
+        footprint.addJob(job, record.length);
+        uptime.notBefore(job.submittedUptimeMillis());
+        return job;
     }
 
     private LedgerEntry enter(JobRecord job) {
         LedgerEntry entry = new LedgerEntry(job);
         entries.put(job.id(), entry);
-        files.retain(job);
-        openByOwner.add(job.owner());
+        byKey.put(new OwnersKey(job.owner(), job.key()), entry);
+        admission.opened(job);
         nextSequence = job.sequence() + 1;
         return entry;
     }
 
-    private void close(LedgerEntry entry, EndRecord end) {
+    private void close(LedgerEntry entry, EndRecord.Brief end) {
         var _ = entry.claimEnding();
         ended.addLast(entry);
-        resultBytes += end.bytes();
-        openByOwner.remove(entry.job().owner());
+        footprint.addResult(end.bytes());
+        admission.closed(entry.job());
         entry.ended().complete(end);
     }
 

@@ -1,12 +1,13 @@
 package org.reachline.cluster.jobs;
 
-import java.util.Map;
 import org.reachline.task.CheckOptions;
 
 /**
- * A job as the catalog holds it.
+ * A job without its files.
  *
- * @param files the digest of each file, by its name
+ * @param fingerprint of its sources; empty for a job of version 1
+ * @param submittedMillis a date, which is only shown
+ * @param submittedUptimeMillis by the {@link UptimeClock}
  */
 public record JobRecord(
         String id,
@@ -14,8 +15,7 @@ public record JobRecord(
         String owner,
         String model,
         CheckOptions options,
-        String main,
-        Map<String, String> files,
-        Map<String, String> links,
+        String fingerprint,
         long sequence,
-        long submittedMillis) {}
+        long submittedMillis,
+        long submittedUptimeMillis) {}

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LedgerEntry {
     private final JobRecord job;
     private final CompletableFuture<Void> accepted = new CompletableFuture<>();
-    private final CompletableFuture<EndRecord> ended = new CompletableFuture<>();
+    private final CompletableFuture<EndRecord.Brief> ended = new CompletableFuture<>();
     private boolean ending;
 
     LedgerEntry(JobRecord job) {
@@ -23,7 +23,7 @@ public final class LedgerEntry {
     }
 
     /** Completes when its result is durable. */
-    public CompletableFuture<EndRecord> ended() {
+    public CompletableFuture<EndRecord.Brief> ended() {
         return ended;
     }
 

@@ -3,16 +3,18 @@ package org.reachline.cluster.jobs;
 import java.time.Duration;
 
 /**
- * How much the catalog holds. Past the limits on open jobs a submission is refused; past the others the jobs that ended
- * first are forgotten.
+ * How much the catalog holds. Past any of the limits a submission is refused. A job that was accepted always gets room
+ * for its result.
  *
- * @param bytes of compressed files and results
- * @param retention how long a job is kept after it has ended
+ * @param heapBytes for keeping track of the jobs and the parts of their sources
+ * @param diskBytes of compressed sources and results
+ * @param retention how long a job is kept after it has ended, by the {@link UptimeClock}
  */
-public record LedgerLimits(int openJobs, int openJobsOfOneOwner, int endedJobs, long bytes, Duration retention) {
-    public static final LedgerLimits DEFAULT = new LedgerLimits(10_000, 4_000, 20_000, 192 << 20, Duration.ofDays(30));
+public record LedgerLimits(int openJobs, int openJobsOfOneOwner, long heapBytes, long diskBytes, Duration retention) {
+    public static final LedgerLimits DEFAULT =
+            new LedgerLimits(10_000, 4_000, 128 << 20, 8L << 30, Duration.ofDays(30));
 
     public LedgerLimits withRetention(Duration newRetention) {
-        return new LedgerLimits(openJobs, openJobsOfOneOwner, endedJobs, bytes, newRetention);
+        return new LedgerLimits(openJobs, openJobsOfOneOwner, heapBytes, diskBytes, newRetention);
     }
 }

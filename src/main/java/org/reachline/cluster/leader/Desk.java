@@ -52,8 +52,7 @@ public final class Desk {
 
     /** Completes with the job's id once it is durable. */
     public CompletableFuture<String> submit(JobSpec spec) {
-        boolean repeated = ledger.find(spec.id()).isPresent();
-        if (!repeated) {
+        if (!ledger.knowsKey(spec)) {
             requireNodes(spec.options().spread());
         }
         LedgerEntry entry = ledger.submit(spec);
@@ -63,7 +62,7 @@ public final class Desk {
                 lead.meters().counter("reachline.jobs.submitted").increment();
                 var _ = entry.ended().thenAccept(end -> recordEnd(entry.job(), end));
             }
-            return spec.id();
+            return entry.job().id();
         });
     }
 
@@ -118,8 +117,8 @@ public final class Desk {
         }
     }
 
-    private void recordEnd(JobRecord job, EndRecord end) {
-        Duration took = Duration.ofMillis(end.endedMillis() - job.submittedMillis());
+    private void recordEnd(JobRecord job, EndRecord.Brief end) {
+        Duration took = Duration.ofMillis(end.endedUptimeMillis() - job.submittedUptimeMillis());
         lead.meters()
                 .timer("reachline.jobs.ended", "status", end.status().word())
                 .record(took);
@@ -131,15 +130,16 @@ public final class Desk {
     }
 
     private Packed result(LedgerEntry entry) {
+        if (entry.ended().isDone()) {
+            return ledger.result(entry.job());
+        }
         JobView view = view(entry);
-        return view.end() != null
-                ? ledger.result(entry.job())
-                : Packed.ofValue(new Result.Pending(view.model(), view.id(), view.status(), view.progress()));
+        return Packed.ofValue(new Result.Pending(view.model(), view.id(), view.status(), view.progress()));
     }
 
     private JobView view(LedgerEntry entry) {
         JobRecord job = entry.job();
-        EndRecord end = entry.ended().isDone() ? entry.ended().join() : null;
+        EndRecord end = entry.ended().isDone() ? ledger.endRecord(job) : null;
         Optional<Progress> progress = scheduler.progress(job.id());
         Status open = progress.isPresent() ? Status.RUNNING : Status.QUEUED;
         return new JobView(

@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Optional;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.UnreadableException;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.leader.Leader;
 import org.reachline.cluster.protocol.Environment;
@@ -54,7 +55,8 @@ final class Roles {
             case Packet.Standby(String name) -> standbys.note(name, sender);
             case Packet.Seek seek ->
                 term.ifPresentOrElse(held -> held.leader().receive(seek, sender), () -> refer(seek, sender));
-            case Packet.Reports reports -> term.ifPresent(held -> held.leader().receive(reports, sender));
+            case Packet.Reports reports ->
+                asLeader(() -> term.ifPresent(held -> held.leader().receive(reports, sender)));
             case Packet.Referral referral -> worker.receive(referral);
             case Packet.NameTaken refusal -> worker.receive(refusal);
             case Packet.Offer offer -> worker.receive(offer);
@@ -68,9 +70,11 @@ final class Roles {
             LOG.warn("No longer leading");
             term = Optional.empty();
         }
-        term = term.or(
-                () -> catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::begin));
-        term.ifPresent(held -> held.leader().tick());
+        asLeader(() -> {
+            term = term.or(
+                    () -> catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::begin));
+            term.ifPresent(held -> held.leader().tick());
+        });
         if (worker.leader().isEmpty()) {
             // After a recovery, the worker may know none of the members, though this node is one.
             catalog.leader().ifPresent(leader -> worker.receive(new Packet.Referral(leader)));
@@ -79,8 +83,18 @@ final class Roles {
 
     /** Is called after each batch of events, and after each tick. */
     void flush() {
-        term.ifPresent(held -> held.leader().flush());
+        asLeader(() -> term.ifPresent(held -> held.leader().flush()));
         worker.flush();
+    }
+
+    /** A disk that fails the leader ends its term, and not the node, which gets a new copy from the other members. */
+    private void asLeader(Runnable work) {
+        try {
+            work.run();
+        } catch (UnreadableException e) {
+            LOG.warn("No longer leading: {}", String.valueOf(e.getCause()));
+            term = Optional.empty();
+        }
     }
 
     private Term begin(Catalog.Lead lead) {

@@ -30,13 +30,13 @@ final class Launch {
 
     private final Processes processes;
     private final ClusterFile cluster;
-    private final NodeShare share;
+    private final Layout layout;
     private final Map<Peer, Started> started = new HashMap<>();
 
-    Launch(Processes processes, ClusterFile cluster, NodeShare share) {
+    Launch(Processes processes, ClusterFile cluster, Layout layout) {
         this.processes = processes;
         this.cluster = cluster;
-        this.share = share;
+        this.layout = layout;
     }
 
     /** The catalog's members go first, since no node is ready without them. */
@@ -73,7 +73,7 @@ final class Launch {
         if (times == MOST_STARTS) {
             throw failure(node, "could not start");
         }
-        started.put(node, new Started(processes.start(node, share), times + 1));
+        started.put(node, new Started(processes.start(node, layout), times + 1));
     }
 
     private boolean servesHttp(Peer node) {

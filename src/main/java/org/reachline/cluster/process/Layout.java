@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.node.Node;
 import org.reachline.transport.Peer;
 
@@ -16,8 +17,10 @@ import org.reachline.transport.Peer;
  *
  * @param threads of each node, or 0 for a share of the machine's
  * @param memoryBytes of each node, or 0 for a share of the machine's
+ * @param retentionDays or 0 for the default
  */
-record Layout(int version, String machine, int firstPort, int nodes, int threads, long memoryBytes) {
+record Layout(
+        int version, String machine, int firstPort, int nodes, int threads, long memoryBytes, double retentionDays) {
     static final String HOST = "127.0.0.1";
 
     private static final int VERSION = 1;
@@ -32,6 +35,7 @@ record Layout(int version, String machine, int firstPort, int nodes, int threads
     private static final int PORT_SEARCHES = 100;
 
     Layout {
+        retentionDays = retentionDays == 0 ? LedgerLimits.DEFAULT.retention().toDays() : retentionDays;
         checkArgument(version == VERSION, "this cluster was made by another release");
         checkArgument(nodes >= 1 && nodes <= MOST_NODES, "a cluster has 1 to %s nodes", MOST_NODES);
         checkArgument(
@@ -48,7 +52,7 @@ record Layout(int version, String machine, int firstPort, int nodes, int threads
                     ? port
                     : ThreadLocalRandom.current()
                             .nextInt(LOWEST_CHOSEN_PORT, HIGHEST_CHOSEN_PORT - PORTS_PER_NODE * MOST_NODES);
-            Layout layout = new Layout(VERSION, Node.hostName(), first, nodes, 0, 0);
+            Layout layout = new Layout(VERSION, Node.hostName(), first, nodes, 0, 0, 0);
             if (IntStream.range(first, first + PORTS_PER_NODE * nodes).allMatch(Layout::free)) {
                 return layout;
             }
@@ -58,14 +62,15 @@ record Layout(int version, String machine, int firstPort, int nodes, int threads
     }
 
     /** Returns this layout with at least this many nodes, and with the limits that are not 0. */
-    Layout with(int leastNodes, int newThreads, long newMemoryBytes) {
+    Layout with(int leastNodes, int newThreads, long newMemoryBytes, double newRetentionDays) {
         return new Layout(
                 version,
                 machine,
                 firstPort,
                 Math.max(nodes, leastNodes),
                 newThreads == 0 ? threads : newThreads,
-                newMemoryBytes == 0 ? memoryBytes : newMemoryBytes);
+                newMemoryBytes == 0 ? memoryBytes : newMemoryBytes,
+                newRetentionDays == 0 ? retentionDays : newRetentionDays);
     }
 
     List<Peer> peers() {

@@ -37,25 +37,30 @@ public final class LocalCluster {
 
     /**
      * Forms the cluster if it is new, adds nodes up to this number, starts all that are down, and returns when all are
-     * ready. A 0 means as before, or in a new cluster: three nodes, free ports, or a share of the machine.
+     * ready. A 0 means as before, or in a new cluster: three nodes, free ports, a share of the machine, or the default retention.
      */
-    public void up(int nodes, int port, int threads, long memoryBytes) throws IOException {
+    public void up(int nodes, int port, int threads, long memoryBytes, double retentionDays) throws IOException {
         Files.createDirectories(data);
         try (FileChannel lock =
                         FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
             Processes processes = processes();
-            Layout layout = (Files.exists(layoutFile())
-                            ? layout()
-                            : form(Layout.create(nodes == 0 ? DEFAULT_NODES : nodes, port), processes))
-                    .with(nodes, threads, memoryBytes);
+            Layout before = Files.exists(layoutFile())
+                    ? layout()
+                    : form(Layout.create(nodes == 0 ? DEFAULT_NODES : nodes, port), processes);
+            Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
+            checkArgument(
+                    layout.retentionDays() == before.retentionDays()
+                            || before.peers().stream()
+                                    .allMatch(node -> processes.find(node).isEmpty()),
+                    "running nodes keep their retention; stop them with 'cluster down' before you change it");
             checkArgument(
                     port == 0 || port == layout.firstPort(),
                     "the cluster in %s was formed on port %s",
                     data,
                     layout.firstPort());
             DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
-            new Launch(processes, ClusterFile.read(processes.clusterFile()), NodeShare.of(layout)).run(layout.peers());
+            new Launch(processes, ClusterFile.read(processes.clusterFile()), layout).run(layout.peers());
         }
     }
 

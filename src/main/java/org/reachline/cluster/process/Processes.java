@@ -53,7 +53,8 @@ final class Processes {
     }
 
     /** Starts a node that outlives this process and, where the system allows it, its terminal. */
-    Process start(Peer node, NodeShare share) throws IOException {
+    Process start(Peer node, Layout layout) throws IOException {
+        NodeShare share = NodeShare.of(layout);
         List<String> words = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
         words.addAll(command);
         words.addAll(List.of(
@@ -66,6 +67,7 @@ final class Processes {
         words.addAll(List.of("--host", node.host(), "--port", String.valueOf(node.port())));
         words.addAll(
                 List.of("--threads", String.valueOf(share.threads()), "--memory", String.valueOf(share.memoryBytes())));
+        words.addAll(List.of("--retention-days", String.valueOf(layout.retentionDays())));
         Files.createDirectories(log(node).getParent());
         Files.createDirectories(idFile(node).getParent());
         ProcessBuilder builder = new ProcessBuilder(words)

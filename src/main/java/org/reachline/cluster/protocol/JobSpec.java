@@ -1,61 +1,38 @@
 package org.reachline.cluster.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import java.util.Collection;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.List;
 import org.reachline.cluster.Submission;
-import org.reachline.language.Sources;
+import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 
 /** A submission with its id, and with its files compressed. */
-public record JobSpec(
-        String id,
-        String key,
-        String owner,
-        String model,
-        CheckOptions options,
-        String main,
-        Map<String, Packed> files,
-        Map<String, String> links) {
+public record JobSpec(String id, String key, String owner, String model, CheckOptions options, PackedSources sources) {
     private static final int ID_CHARACTERS = 20;
 
-    /** Derives the id from the owner and the key, so that a repeated submission has the same one. */
+    /**
+     * Derives the id from the whole submission. So an id never names another check, even if its job has expired and the
+     * key is used again.
+     */
     public static JobSpec of(Submission submission) {
-        String id = Hashing.sha256()
-                .newHasher()
-                .putInt(submission.owner().length())
-                .putString(submission.owner(), UTF_8)
-                .putString(submission.key(), UTF_8)
+        PackedSources sources = PackedSources.of(submission.sources());
+        Hasher hasher = Hashing.sha256().newHasher();
+        for (String text : List.of(submission.owner(), submission.key(), submission.model(), sources.fingerprint())) {
+            PackedSources.putText(hasher, text);
+        }
+        String id = hasher.putBytes(Cbor.write(submission.options()))
                 .hash()
                 .toString()
                 .substring(0, ID_CHARACTERS);
-        Sources sources = submission.sources();
-        return new JobSpec(
-                id,
-                submission.key(),
-                submission.owner(),
-                submission.model(),
-                submission.options(),
-                sources.main(),
-                new TreeMap<>(Maps.transformValues(sources.files(), Packed::of)),
-                sources.links());
+        return new JobSpec(id, submission.key(), submission.owner(), submission.model(), submission.options(), sources);
     }
 
     public Submission unpack() {
-        Sources sources = new Sources(main, Maps.transformValues(files, file -> file.unpack()), links);
-        return new Submission(key, owner, model, sources, options);
+        return new Submission(key, owner, model, sources.unpack(), options);
     }
 
     public int size() {
-        int names = Stream.of(files.keySet(), links.keySet(), links.values())
-                .flatMap(Collection::stream)
-                .mapToInt(String::length)
-                .sum();
-        return names + files.values().stream().mapToInt(Packed::size).sum();
+        return sources.size();
     }
 }

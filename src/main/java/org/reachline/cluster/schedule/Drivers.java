@@ -122,8 +122,7 @@ final class Drivers {
             }
             assign(job, host);
             JobRecord record = job.entry.job();
-            host.send(new Order.Drive(
-                    ledger.spec(record), Math.max(0, environment.wallMillis() - record.submittedMillis())));
+            host.send(new Order.Drive(ledger.spec(record), ledger.ageMillis(record)));
         }
     }
 

@@ -3,6 +3,7 @@ package org.reachline.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -10,13 +11,14 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Position;
 
 class ReplayTest {
     private static final ByteString WRITE = ByteString.copyFrom(Changes.encode(Map.of("job", new byte[100]), Set.of()));
 
-    private final Table table = new Table();
+    private final Table table = new Snapshots(Path.of("never-written")).newTable();
     private final Replay replay = new Replay(table);
 
     @Test

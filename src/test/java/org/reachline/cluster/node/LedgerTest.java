@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Status;
@@ -18,7 +17,7 @@ class LedgerTest {
 
     @Test
     void overloadIsRefusedWithItsCauseAndOneOwnerCannotTakeAllTheRoom() {
-        Simulation cluster = cluster(new LedgerLimits(3, 2, 100, 1 << 20, Duration.ofDays(1)));
+        Simulation cluster = cluster(new LedgerLimits(3, 2, 1 << 20, 1 << 20, Duration.ofDays(1)));
         Stream.of("ann", "ann", "ann", "bob", "cat")
                 .forEach(owner -> cluster.submit(owner, CheckOptions.DEFAULT, SLOW));
         cluster.finish(600_000);
@@ -34,22 +33,12 @@ class LedgerTest {
         cluster.time.pass(30_000);
         cluster.submit("bob", CheckOptions.DEFAULT, QUICK);
         cluster.time.pass(5_000);
-        assertThat(kinds(cluster)).containsExactly("end", "end", "file", "job", "job", "result", "result");
+        assertThat(kinds(cluster)).containsExactly("end", "end", "file", "file", "job", "job", "result", "result");
         cluster.catalog.elect(cluster.members.getLast());
         cluster.time.pass(30_000);
-        assertThat(kinds(cluster)).containsExactly("end", "file", "job", "result");
+        assertThat(kinds(cluster)).containsExactly("end", "file", "file", "job", "result");
         cluster.time.pass(30_000);
         assertThat(kinds(cluster)).isEmpty();
-    }
-
-    @Test
-    void pastTheLimitOnEndedJobsTheOldestGoOnceTheyCouldBeFetched() {
-        Simulation cluster = cluster(new LedgerLimits(10, 10, 2, 1 << 20, Duration.ofDays(1)));
-        IntStream.range(0, 5).forEach(_ -> cluster.submit("ann", CheckOptions.DEFAULT, QUICK));
-        cluster.time.pass(500_000);
-        assertThat(kinds(cluster)).filteredOn("job"::equals).hasSize(5);
-        cluster.time.pass(200_000);
-        assertThat(kinds(cluster)).filteredOn("job"::equals).hasSize(2);
     }
 
     private static Simulation cluster(LedgerLimits limits) {
@@ -61,6 +50,7 @@ class LedgerTest {
     private static List<String> kinds(Simulation cluster) {
         return cluster.catalog.durable.keySet().stream()
                 .map(key -> key.substring(0, key.indexOf('/')))
+                .filter(kind -> !kind.equals("clock"))
                 .toList();
     }
 }

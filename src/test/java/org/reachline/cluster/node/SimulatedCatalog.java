@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,16 @@ final class SimulatedCatalog {
         @Override
         public SortedMap<String, byte[]> scan(String prefix) {
             return new TreeMap<>(copy.subMap(prefix, true, prefix + Character.MAX_VALUE, false));
+        }
+
+        @Override
+        public SortedMap<String, Integer> sizes(String prefix) {
+            return Maps.transformValues(scan(prefix), value -> value.length);
+        }
+
+        @Override
+        public long freeBytes() {
+            return Long.MAX_VALUE;
         }
 
         @Override

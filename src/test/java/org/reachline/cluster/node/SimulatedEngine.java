@@ -41,7 +41,7 @@ final class SimulatedEngine implements Engine {
             return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
         }
         List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
-        for (SimulatedTask task : job.files().get(job.main()).unpack(SimulatedTask[].class)) {
+        for (SimulatedTask task : Cbor.read(job.unpack().sources().files().get("main"), SimulatedTask[].class)) {
             TaskSpec spec = TaskSpec.of(
                     Cbor.write(task),
                     job.options(),

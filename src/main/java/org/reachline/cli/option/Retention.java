@@ -1,0 +1,25 @@
+package org.reachline.cli.option;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How long a cluster keeps the jobs that have ended. */
+public final class Retention {
+    private static final double LONGEST_DAYS = 36_500;
+
+    @Option(
+            names = "--retention-days",
+            paramLabel = "DAYS",
+            description = "For how many days of the cluster's running time ended jobs are kept. Default: 30.")
+    private @Nullable Double days;
+
+    public double daysOr(double otherwise) {
+        if (days == null) {
+            return otherwise;
+        }
+        checkArgument(days > 0 && days <= LONGEST_DAYS, "--retention-days must be above 0, and at most 36500");
+        return days;
+    }
+}

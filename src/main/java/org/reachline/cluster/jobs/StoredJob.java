@@ -1,0 +1,63 @@
+package org.reachline.cluster.jobs;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
+
+/** A job as the catalog holds it, with the digests of the {@link SourceParts} that make up its sources. */
+sealed interface StoredJob {
+    JobRecord job();
+
+    List<String> digests();
+
+    PackedSources sources(Function<String, Packed> parts);
+
+    static StoredJob read(byte[] bytes) {
+        return Records.version(bytes) == 1 ? Records.read(bytes, VersionOne.class) : Records.read(bytes, Current.class);
+    }
+
+    record Current(JobRecord job, List<String> digests) implements StoredJob {
+        @Override
+        public PackedSources sources(Function<String, Packed> parts) {
+            return new PackedSources(
+                    job.fingerprint(), digests.stream().map(parts).toList());
+        }
+    }
+
+    /** Each file is a part. It has no uptime, so it counts as submitted when the catalog was upgraded. */
+    record VersionOne(
+            String id,
+            String key,
+            String owner,
+            String model,
+            CheckOptions options,
+            String main,
+            Map<String, String> files,
+            Map<String, String> links,
+            long sequence,
+            long submittedMillis)
+            implements StoredJob {
+        @Override
+        public JobRecord job() {
+            return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, 0);
+        }
+
+        @Override
+        public List<String> digests() {
+            return List.copyOf(files.values());
+        }
+
+        @Override
+        public PackedSources sources(Function<String, Packed> parts) {
+            return PackedSources.of(new Sources(
+                    main,
+                    Maps.transformValues(files, digest -> parts.apply(digest).unpack()),
+                    links));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package org.reachline.cluster.jobs;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.reachline.catalog.Catalog;
+import org.reachline.cluster.protocol.Environment;
+
+/**
+ * How long the catalog has had a leader, over all its leads. Retention and the ages of jobs go by this clock, never by
+ * dates. For one thread.
+ *
+ * <p>It is never fast. Time counts only as far as the leader's monotonic clock and its wall clock both saw it pass, and
+ * in short steps, so no jump of either or both adds to it. A new leader goes on from the last reading that was stored.
+ */
+final class UptimeClock {
+    private static final String KEY = "clock/uptime";
+    private static final Duration LONGEST_STEP = Duration.ofSeconds(10);
+
+    private final Catalog.Lead lead;
+    private final Environment environment;
+    private long uptimeMillis;
+    private long storedMillis;
+    private long latestMillis;
+    private long monotonicMillis;
+    private long wallMillis;
+
+    UptimeClock(Catalog.Lead lead, Environment environment) {
+        this.lead = lead;
+        this.environment = environment;
+        storedMillis =
+                lead.get(KEY).map(value -> Records.read(value, Long.class)).orElse(0L);
+        uptimeMillis = storedMillis;
+        monotonicMillis = environment.nowMillis();
+        wallMillis = environment.wallMillis();
+    }
+
+    /** Takes note of a reading that an earlier lead stored with a job. */
+    void notBefore(long readingMillis) {
+        uptimeMillis = Math.max(uptimeMillis, readingMillis);
+    }
+
+    /** Never goes back. */
+    long nowMillis() {
+        long agreedMillis = Math.min(environment.nowMillis() - monotonicMillis, environment.wallMillis() - wallMillis);
+        latestMillis = Math.max(latestMillis, uptimeMillis + Math.clamp(agreedMillis, 0, LONGEST_STEP.toMillis()));
+        return latestMillis;
+    }
+
+    /** Ends a step. Is to be called about twice a second. */
+    void advance() {
+        uptimeMillis = nowMillis();
+        monotonicMillis = environment.nowMillis();
+        wallMillis = environment.wallMillis();
+    }
+
+    /** Stores the reading, unless the stored one is younger than this. */
+    void storeEvery(Duration period) {
+        if (uptimeMillis - storedMillis >= period.toMillis()) {
+            storedMillis = uptimeMillis;
+            var _ = lead.write(Map.of(KEY, Records.write(storedMillis)), Set.of());
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package org.reachline.catalog.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.protocol.Position;
+
+class SnapshotsTest {
+    private static final int VALUE_BYTES = ValueFiles.FILE_BYTES / 16;
+    private static final int VALUES = 48;
+
+    private Snapshots snapshots;
+    private Table table;
+
+    @BeforeEach
+    void makeTable(@TempDir Path folder) {
+        snapshots = new Snapshots(folder);
+        table = snapshots.newTable();
+    }
+
+    @Test
+    void valuesLeaveTheHeapBeforeAnySnapshot() throws IOException {
+        fill();
+        for (Path file : MoreFiles.listFiles(snapshots.folder())) {
+            Files.delete(file);
+        }
+        for (int key = 0; key < VALUES; key++) {
+            String name = "key" + key;
+            assertThatThrownBy(() -> table.get(name)).isInstanceOf(DamageException.class);
+        }
+    }
+
+    @Test
+    void aSnapshotWritesOnlyWhatIsNew() throws IOException {
+        fill();
+        Snapshot first = snapshots.write(table);
+        put(VALUES);
+        assertThat(snapshots.write(table).valueFiles()).hasSize(4).containsAll(first.valueFiles());
+        assertHolds(snapshots.open().table(), IntStream.rangeClosed(0, VALUES));
+    }
+
+    @Test
+    void theSpaceOfDeletedValuesIsGivenBack() throws IOException {
+        fill();
+        snapshots.write(table);
+        for (int key = 0; key < VALUES; key++) {
+            if (key % 8 != 0) {
+                table.apply(Changes.encode(Map.of(), Set.of("key" + key)), 0);
+            }
+        }
+        assertThat(table.freedBytes()).isEqualTo(42L * VALUE_BYTES);
+        Snapshot snapshot = snapshots.write(table);
+        assertThat(MoreFiles.listFiles(snapshots.folder())).hasSize(2);
+        assertThat(Files.size(snapshot.valueFiles().getFirst()) / VALUE_BYTES).isEqualTo(6);
+        assertHolds(table, IntStream.range(0, VALUES).filter(key -> key % 8 == 0));
+    }
+
+    @Test
+    void aCrashLeavesTheLastSnapshotAndNoOtherFiles() throws IOException {
+        put(VALUES);
+        Snapshot snapshot = snapshots.write(table);
+        fill();
+        assertHolds(snapshots.open().table(), IntStream.of(VALUES));
+        assertThat(MoreFiles.listFiles(snapshots.folder())).containsExactlyInAnyOrderElementsOf(snapshot.files());
+    }
+
+    @Test
+    void aChangedValueIsNeverReturned() throws IOException {
+        put(0);
+        Path file = snapshots.write(table).valueFiles().getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[100] ^= 1;
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> table.get("key0")).isInstanceOf(DamageException.class);
+        assertThatThrownBy(snapshots::open).isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void aLargeSnapshotOfVersionOneIsRewrittenWhole() throws IOException {
+        ChecksummedFile.write(snapshots.folder().resolve("0000000000000000009"), 1, body -> {
+            for (long field : new long[] {2, 9, 1234}) {
+                body.writeLong(field);
+            }
+            for (int key = 0; key < VALUES; key++) {
+                body.write(Changes.encode(Map.of("key" + key, value(key)), Set.of()));
+            }
+        });
+        assertThat(snapshots.open().snapshot().orElseThrow().valueFiles()).hasSize(3);
+        Table upgraded = snapshots.open().table();
+        assertThat(upgraded.position()).isEqualTo(new Position(2, 9));
+        assertThat(upgraded.changedAtMillis()).isEqualTo(1234);
+        assertHolds(upgraded, IntStream.range(0, VALUES));
+    }
+
+    private void fill() throws IOException {
+        for (int key = 0; key < VALUES; key++) {
+            put(key);
+        }
+    }
+
+    private void put(int key) throws IOException {
+        table.apply(Changes.encode(Map.of("key" + key, value(key)), Set.of()), 0);
+        table.moveTo(new Position(1, table.position().index() + 1));
+        table.spill();
+    }
+
+    private static void assertHolds(Table table, IntStream keys) throws IOException {
+        int[] expected = keys.toArray();
+        assertThat(table.sizes("")).hasSize(expected.length);
+        for (int key : expected) {
+            assertThat(table.get("key" + key).orElseThrow()).isEqualTo(value(key));
+        }
+    }
+
+    private static byte[] value(int key) {
+        byte[] bytes = new byte[VALUE_BYTES];
+        new Random(key).nextBytes(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,113 @@
+package org.reachline.cluster.jobs;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.reachline.catalog.Catalog;
+import org.reachline.catalog.CatalogMember;
+import org.reachline.check.Status;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Peer;
+
+/** A ledger on a real catalog of one member, with clocks that the test moves. For one thread. */
+final class TestLedger implements Environment, AutoCloseable {
+    private static final Duration STEP = Duration.ofSeconds(5);
+
+    final Catalog.Lead lead;
+    JobLedger jobs;
+    long monotonicMillis;
+    long wallMillis = 1_800_000_000_000L;
+
+    private final MemoryNetwork network = new MemoryNetwork();
+    private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+    private final CatalogMember member;
+    private final LedgerLimits limits;
+
+    /** Opens a member's copy. */
+    TestLedger(Path folder, Peer self, LedgerLimits limits) throws IOException {
+        this.limits = limits;
+        member = CatalogMember.start(network.join(self), folder, List.of(self));
+        while (member.lead().isEmpty()) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        lead = member.lead().orElseThrow();
+        takeOver();
+    }
+
+    static TestLedger form(Path folder, LedgerLimits limits) throws IOException {
+        Peer self = MemoryNetwork.peer("a");
+        CatalogMember.form(folder, List.of(self));
+        return new TestLedger(folder, self, limits);
+    }
+
+    /** Starts from the catalog alone, as a new leader does. */
+    void takeOver() {
+        lead.confirm().join();
+        jobs = new JobLedger(lead, this, limits);
+    }
+
+    /** Submits a job and ends it, and returns its id. */
+    String finish(Submission submission) {
+        LedgerEntry entry = jobs.submit(JobSpec.of(submission));
+        await(entry.accepted());
+        jobs.abandon(entry, Status.FAILED, "the result of " + submission.model());
+        await(entry.ended());
+        return entry.job().id();
+    }
+
+    boolean holds(String id) {
+        return jobs.find(id).isPresent();
+    }
+
+    /** Lets time pass on both clocks. */
+    void pass(Duration time) {
+        for (long step = 0; step < time.dividedBy(STEP); step++) {
+            monotonicMillis += STEP.toMillis();
+            wallMillis += STEP.toMillis();
+            jobs.forgetOldJobs();
+        }
+        lead.confirm().join();
+    }
+
+    @Override
+    public long nowMillis() {
+        return monotonicMillis;
+    }
+
+    @Override
+    public long wallMillis() {
+        return wallMillis;
+    }
+
+    @Override
+    public void send(Peer to, Packet packet) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable action) {
+        events.add(action);
+    }
+
+    @Override
+    public void close() {
+        member.close();
+        network.close();
+    }
+
+    private void await(CompletableFuture<?> future) {
+        while (!future.isDone()) {
+            Uninterruptibles.takeUninterruptibly(events).run();
+        }
+    }
+}

@@ -14,7 +14,11 @@ public final class ReleasedFiles {
     private ReleasedFiles() {}
 
     public static void unpack(Path folder) throws IOException {
-        InputStream bytes = requireNonNull(ReleasedFiles.class.getResourceAsStream("/released/1d06273.zip"));
+        unpack("1d06273.zip", folder);
+    }
+
+    public static void unpack(String name, Path folder) throws IOException {
+        InputStream bytes = requireNonNull(ReleasedFiles.class.getResourceAsStream("/released/" + name));
         try (ZipInputStream archive = new ZipInputStream(bytes)) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 if (entry.isDirectory()) {

@@ -43,11 +43,6 @@ public final class JobLedger {
 
     private static final int MOST_FORGOTTEN_AT_ONCE = 100;
 
-    /** A change of leader can prolong retention by this much, and take the shorter time off an open job's age. */
-    private static final Duration STORE_UPTIME_WHILE_IDLE = Duration.ofMinutes(1);
-
-    private static final Duration STORE_UPTIME_WHILE_BUSY = Duration.ofSeconds(5);
-
     private record OwnersKey(String owner, String key) {}
 
     private final Catalog.Lead lead;
@@ -183,7 +178,7 @@ public final class JobLedger {
     public void forgetOldJobs() {
         uptime.advance();
         if (!entries.isEmpty()) {
-            uptime.storeEvery(ended.size() < entries.size() ? STORE_UPTIME_WHILE_BUSY : STORE_UPTIME_WHILE_IDLE);
+            uptime.store(ended.size() < entries.size(), retention);
         }
         Set<String> deletes = new HashSet<>();
         for (int count = 0; count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst()); count++) {

@@ -16,6 +16,9 @@ import org.reachline.cluster.protocol.Environment;
 final class UptimeClock {
     private static final String KEY = "clock/uptime";
     private static final Duration LONGEST_STEP = Duration.ofSeconds(10);
+    private static final long BUSY_PERIOD_MILLIS = 5_000;
+    private static final long IDLE_PERIOD_MILLIS = 60_000;
+    private static final int LEAST_STORES_IN_RETENTION = 20;
 
     private final Catalog.Lead lead;
     private final Environment environment;
@@ -54,9 +57,15 @@ final class UptimeClock {
         wallMillis = environment.wallMillis();
     }
 
-    /** Stores the reading, unless the stored one is younger than this. */
-    void storeEvery(Duration period) {
-        if (uptimeMillis - storedMillis >= period.toMillis()) {
+    /**
+     * Stores the reading from time to time. What a change of leader loses is then little beside the retention, and beside
+     * the ages of the open jobs if there are any.
+     */
+    void store(boolean hasOpenJobs, Duration retention) {
+        long periodMillis = Math.min(
+                hasOpenJobs ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS,
+                retention.toMillis() / LEAST_STORES_IN_RETENTION);
+        if (uptimeMillis - storedMillis >= periodMillis) {
             storedMillis = uptimeMillis;
             var _ = lead.write(Map.of(KEY, Records.write(storedMillis)), Set.of());
         }

@@ -67,7 +67,7 @@ class JobLedgerTest {
     @Test
     void longLabelsCountTowardsTheLimits() throws IOException {
         assertRefusesUntilJobsExpire(
-                new LedgerLimits(10, 10, 100_000, 1 << 30, RETENTION),
+                new LedgerLimits(10, 10, 95_000, 1 << 30, RETENTION),
                 job -> submission("k".repeat(4_000) + job, oneFile(10)),
                 10);
     }

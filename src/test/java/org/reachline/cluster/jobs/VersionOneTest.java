@@ -1,0 +1,75 @@
+package org.reachline.cluster.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
+import org.reachline.cluster.Submission;
+import org.reachline.language.Sources;
+import org.reachline.report.Json;
+import org.reachline.testing.ReleasedFiles;
+import org.reachline.transport.Peer;
+
+/** The jobs in a catalog that a released version left. */
+@Timeout(120)
+class VersionOneTest {
+    private static final Peer MEMBER = new Peer("node-1", "127.0.0.1", 25871, "vm");
+    private static final LedgerLimits LIMITS = LedgerLimits.DEFAULT.withRetention(Duration.ofHours(1));
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        ReleasedFiles.unpack("db93b1b-catalog.zip", folder);
+    }
+
+    @Test
+    void everyJobKeepsItsIdItsKeyItsSourcesAndItsResult() throws IOException {
+        for (int start = 0; start < 2; start++) {
+            try (TestLedger ledger = open()) {
+                assertThat(ledger.jobs.endedJobs()).isEqualTo(6);
+                for (LedgerEntry entry : ledger.jobs.newest().toList()) {
+                    assertIsWhole(ledger, entry.job());
+                }
+            }
+        }
+    }
+
+    @Test
+    void itsJobsStayForAWholeRetentionAndThenLeaveNothingBehind() throws IOException {
+        try (TestLedger ledger = open()) {
+            ledger.pass(Duration.ofMinutes(59));
+            assertThat(ledger.jobs.endedJobs()).isEqualTo(6);
+            ledger.pass(Duration.ofMinutes(2));
+            assertThat(ledger.lead.sizes("")).containsOnlyKeys("catalog/former-members", "clock/uptime");
+        }
+    }
+
+    private void assertIsWhole(TestLedger ledger, JobRecord job) throws IOException {
+        Sources sources = released(job, "sources", Sources.class);
+        assertThat(ledger.jobs.result(job).unpack(Result.class)).isEqualTo(released(job, "result", Result.class));
+        assertThat(ledger.jobs.spec(job).unpack().sources()).isEqualTo(sources);
+        assertThat(ledger.finish(new Submission(job.key(), "ada", job.model(), sources, job.options())))
+                .isEqualTo(job.id());
+        Sources other = new Sources("other", sources.files(), sources.links());
+        assertThatThrownBy(() -> ledger.finish(new Submission(job.key(), "ada", job.model(), other, job.options())))
+                .hasMessageContaining("already used");
+    }
+
+    private <T> T released(JobRecord job, String part, Class<T> type) throws IOException {
+        return Json.read(Files.readAllBytes(folder.resolve("jobs/%s.%s.json".formatted(job.key(), part))), type);
+    }
+
+    private TestLedger open() throws IOException {
+        return new TestLedger(folder.resolve("catalog"), MEMBER, LIMITS);
+    }
+}

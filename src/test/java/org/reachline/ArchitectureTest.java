@@ -29,6 +29,7 @@ class ArchitectureTest {
             "language",
             "warning",
             "canonical",
+            "semantics",
             "space",
             "compose",
             "encoding",

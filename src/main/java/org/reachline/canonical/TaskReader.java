@@ -14,6 +14,7 @@ import org.reachline.model.Place;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.store.NumberReader;
 import org.reachline.task.Task;
 
 /** Reads what {@link TaskWriter} wrote, and gives everything a {@link Placeholder} as its name. */

@@ -12,6 +12,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.store.NumberWriter;
 import org.reachline.task.Task;
 
 /** Writes a task in a given order, with no names. {@link TaskReader} reads the same fields in the same order. */

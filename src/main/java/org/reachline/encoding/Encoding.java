@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
 import java.util.List;
-import org.reachline.canonical.NumberReader;
-import org.reachline.canonical.NumberWriter;
+import org.reachline.store.NumberReader;
+import org.reachline.store.NumberWriter;
 
 /**
  * What one node decides about packing a task. All else follows from this and the task.

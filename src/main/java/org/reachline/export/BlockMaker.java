@@ -7,13 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.reachline.encoding.step.Nets;
-import org.reachline.encoding.step.Stepper;
-import org.reachline.encoding.step.Switcher;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Nets;
+import org.reachline.semantics.Stepper;
+import org.reachline.semantics.Switcher;
 
 /** Finds the labelled edges of packed states. One thread uses it at a time. */
 final class BlockMaker {

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import org.reachline.encoding.step.Nets;
 import org.reachline.model.Model;
+import org.reachline.semantics.Nets;
 import org.reachline.task.Progress;
 import org.reachline.task.Task;
 

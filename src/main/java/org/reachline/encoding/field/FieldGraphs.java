@@ -13,10 +13,10 @@ import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Kernel;
 import org.reachline.encoding.kernel.PackedGraph;
 import org.reachline.encoding.kernel.Packing;
-import org.reachline.encoding.step.Net;
-import org.reachline.encoding.step.Nets;
 import org.reachline.encoding.structure.Structure;
 import org.reachline.graph.StateGraph;
+import org.reachline.semantics.Net;
+import org.reachline.semantics.Nets;
 
 /** Makes a task's graph with states packed as fields. Thread-safe. */
 public final class FieldGraphs {

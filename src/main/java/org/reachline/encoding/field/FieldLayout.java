@@ -8,9 +8,9 @@ import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Net;
 import org.reachline.encoding.structure.Basis;
 import org.reachline.model.State;
+import org.reachline.semantics.Net;
 
 /**
  * Packs a configuration's fields in the order given, each followed by one clock if any of its places is timed: at most

@@ -5,10 +5,10 @@ import org.reachline.encoding.kernel.BitLayout;
 import org.reachline.encoding.kernel.Kernel;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Stepper;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
+import org.reachline.semantics.Stepper;
 
 /** Expands any configuration by unpacking each state and packing each successor. One thread uses it at a time. */
 final class GeneralKernel implements Kernel {

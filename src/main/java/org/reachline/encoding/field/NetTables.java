@@ -8,7 +8,7 @@ import org.reachline.encoding.hint.Ranking;
 import org.reachline.encoding.kernel.MaskTable;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Slot;
-import org.reachline.encoding.step.Net;
+import org.reachline.semantics.Net;
 
 /**
  * A place/transition net as tables. Firing a transition adds a constant to each word of a packed state. Immutable;

@@ -2,7 +2,7 @@ package org.reachline.encoding.field;
 
 import org.reachline.encoding.hint.Hints;
 import org.reachline.encoding.hint.Ranking;
-import org.reachline.encoding.step.Net;
+import org.reachline.semantics.Net;
 
 /** Applies hints one step at a time. Immutable. */
 interface StepFilter {

@@ -2,10 +2,10 @@ package org.reachline.encoding.field;
 
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Switcher;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
+import org.reachline.semantics.Switcher;
 
 /** Takes switches by unpacking their source and packing their results. */
 final class UnpackedSwitches {

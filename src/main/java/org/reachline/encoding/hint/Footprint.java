@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.reachline.encoding.step.Net;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Net;
 
 /** What the steps that one spontaneous transition starts may read and change, place by place. Immutable. */
 public final class Footprint {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.reachline.encoding.step.Nets;
+import org.reachline.semantics.Nets;
 
 /**
  * Says which steps of a state need not be emitted, given the step that first reached it. Immutable.

@@ -8,8 +8,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.reachline.encoding.step.Net;
 import org.reachline.ordering.Lineup;
+import org.reachline.semantics.Net;
 
 /**
  * An order of a configuration's places and spontaneous transitions. Those that belong together stand close, low ranks

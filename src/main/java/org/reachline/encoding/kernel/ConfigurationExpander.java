@@ -3,12 +3,12 @@ package org.reachline.encoding.kernel;
 import com.google.common.math.LongMath;
 import java.util.BitSet;
 import java.util.List;
-import org.reachline.encoding.step.Nets;
 import org.reachline.graph.Expander.Sighting;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.Tally;
 import org.reachline.model.Invariant;
 import org.reachline.model.Switch;
+import org.reachline.semantics.Nets;
 import org.reachline.task.Goal;
 
 /** Expands blocks of one configuration, counts them and watches for its goals. One thread uses it at a time. */

@@ -2,9 +2,9 @@ package org.reachline.encoding.kernel;
 
 import java.util.Arrays;
 import java.util.List;
-import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateBuffer;
 import org.reachline.model.State;
+import org.reachline.semantics.Nets;
 
 /** One encoding of a task's states: a frame and a layout for each configuration. Immutable. */
 public final class Packing {

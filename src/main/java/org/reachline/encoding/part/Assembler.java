@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.reachline.encoding.step.Nets;
 import org.reachline.model.Switch;
+import org.reachline.semantics.Nets;
 
 /**
  * Fits the pieces of all configurations together, so that each switch carries whole parts into parts that hold all

@@ -2,8 +2,8 @@ package org.reachline.encoding.part;
 
 import java.util.Arrays;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Net;
 import org.reachline.graph.StateBuffer;
+import org.reachline.semantics.Net;
 
 /**
  * Fires steps that start with any feasible set of spontaneous transitions. Transitions that can reach no common part do

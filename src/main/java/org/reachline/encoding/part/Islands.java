@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.reachline.encoding.step.Net;
 import org.reachline.model.Instance;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Net;
 
 /** Splits a basic instance where no arc joins it. */
 final class Islands {

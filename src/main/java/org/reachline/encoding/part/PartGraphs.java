@@ -16,9 +16,9 @@ import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Kernel;
 import org.reachline.encoding.kernel.PackedGraph;
 import org.reachline.encoding.kernel.Packing;
-import org.reachline.encoding.step.Net;
-import org.reachline.encoding.step.Nets;
 import org.reachline.graph.StateGraph;
+import org.reachline.semantics.Net;
+import org.reachline.semantics.Nets;
 import org.reachline.space.Spaces;
 import org.reachline.store.Store;
 

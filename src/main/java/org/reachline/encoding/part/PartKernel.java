@@ -10,9 +10,9 @@ import org.reachline.encoding.kernel.MaskTable;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Net;
-import org.reachline.encoding.step.Waits;
 import org.reachline.graph.StateBuffer;
+import org.reachline.semantics.Net;
+import org.reachline.semantics.Waits;
 
 /**
  * Expands a modular configuration by table look-up. It works in rounds: it fires what is enabled in all states of a

@@ -8,9 +8,9 @@ import org.reachline.encoding.hint.Hints;
 import org.reachline.encoding.hint.Ranking;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Slot;
-import org.reachline.encoding.step.Net;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
+import org.reachline.semantics.Net;
 
 /** What a kernel looks up to expand one configuration. Immutable; callers do not change its arrays. */
 final class PartTables {

@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Net;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Net;
 
 /**
  * Sorts the states in which a spontaneous transition is feasible into situations, in each of which it starts the same

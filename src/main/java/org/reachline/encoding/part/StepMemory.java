@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.encoding.kernel.Packing;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.kernel.StateBlock;
-import org.reachline.encoding.step.Stepper;
 import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
+import org.reachline.semantics.Stepper;
 
 /**
  * Knows the steps that some spontaneous transitions start in a situation, as the table of each part to apply. It asks

@@ -7,11 +7,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.encoding.step.Net;
-import org.reachline.encoding.step.Nets;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Net;
+import org.reachline.semantics.Nets;
 import org.reachline.task.Task;
 import org.reachline.warning.InstantTransitions;
 

@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.reachline.encoding.step.Nets;
-import org.reachline.encoding.step.Successors;
 import org.reachline.model.State;
+import org.reachline.semantics.Nets;
+import org.reachline.semantics.Successors;
 
 /**
  * Visits some reachable states and notes the most tokens seen in each place. Work is counted in places copied, so the

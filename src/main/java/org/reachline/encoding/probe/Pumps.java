@@ -7,13 +7,13 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.reachline.encoding.step.Net;
-import org.reachline.encoding.step.Nets;
-import org.reachline.encoding.step.Successors;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Net;
+import org.reachline.semantics.Nets;
+import org.reachline.semantics.Successors;
 
 /**
  * Recognises paths that can be repeated for ever, each time with more tokens. Immutable.

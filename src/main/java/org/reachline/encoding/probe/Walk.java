@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import org.reachline.encoding.step.Nets;
-import org.reachline.encoding.step.Successors;
 import org.reachline.model.State;
+import org.reachline.semantics.Nets;
+import org.reachline.semantics.Successors;
 import org.reachline.task.NoVerdictException;
 
 /** One random path, which watches for a stretch that can be repeated with ever more tokens. For one thread. */

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.reachline.encoding.step.Nets;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.semantics.Nets;
 
 /**
  * The ways in which a configuration's marking can change. Every reachable marking is reached from the declared one by

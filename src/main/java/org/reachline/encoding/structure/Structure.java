@@ -1,7 +1,7 @@
 package org.reachline.encoding.structure;
 
 import java.util.List;
-import org.reachline.encoding.step.Nets;
+import org.reachline.semantics.Nets;
 
 /** What the arcs of one configuration prove about all its reachable markings. Immutable and deterministic. */
 public final class Structure {

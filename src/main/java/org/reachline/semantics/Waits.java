@@ -1,4 +1,4 @@
-package org.reachline.encoding.step;
+package org.reachline.semantics;
 
 /** The waits, in time units, after which something can happen. */
 public final class Waits {

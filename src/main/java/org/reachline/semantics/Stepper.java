@@ -1,4 +1,4 @@
-package org.reachline.encoding.step;
+package org.reachline.semantics;
 
 import java.util.Arrays;
 import org.reachline.model.Rules;

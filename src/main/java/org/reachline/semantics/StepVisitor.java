@@ -1,4 +1,4 @@
-package org.reachline.encoding.step;
+package org.reachline.semantics;
 
 /** Receives the steps that leave a state. */
 @FunctionalInterface

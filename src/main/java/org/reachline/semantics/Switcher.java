@@ -1,4 +1,4 @@
-package org.reachline.encoding.step;
+package org.reachline.semantics;
 
 import org.reachline.model.Model;
 import org.reachline.model.State;

@@ -1,4 +1,4 @@
-package org.reachline.encoding.step;
+package org.reachline.semantics;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,2 +1,2 @@
 /** Steps and switches on unpacked states, for any model, with jumps over idle time. */
-package org.reachline.encoding.step;
+package org.reachline.semantics;

@@ -1,4 +1,4 @@
-package org.reachline.encoding.step;
+package org.reachline.semantics;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package org.reachline.canonical;
+package org.reachline.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;

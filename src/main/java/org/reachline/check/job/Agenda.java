@@ -3,9 +3,10 @@ package org.reachline.check.job;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,9 @@ import org.reachline.task.Witness;
  * entries alone.
  */
 final class Agenda {
+    /** Limits the tasks and the replies that one job has others hold for it. */
+    private static final int MAX_TASKS_UNDER_WAY = 1024;
+
     private final Model model;
     private final KeepGroups groups;
     private final Interpreter interpreter;
@@ -46,6 +50,9 @@ final class Agenda {
     /** For each group that may be entered, where it may be. It only shrinks. */
     private Map<Integer, Set<Integer>> possible;
 
+    /** The groups that may still call for a task. */
+    private final Set<Integer> unfinished;
+
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
@@ -56,6 +63,7 @@ final class Agenda {
         interpreter = new Interpreter(model);
         confirmations = new Confirmations(model, groups, interpreter, traces);
         possible = groups.possibleEntries(neverTaken);
+        unfinished = new LinkedHashSet<>(possible.keySet());
     }
 
     ModelPart cut(Set<Integer> entries) {
@@ -106,7 +114,7 @@ final class Agenda {
 
     /** Returns further findings, from a brief search of the groups that have no complete answer. */
     List<Witness> searchUnanswered() {
-        List<Integer> entries = groups.byGroup(confirmations.entries()).values().stream()
+        List<Integer> entries = confirmations.byGroup().values().stream()
                 .filter(ofGroup -> !isAnswered(ofGroup))
                 .flatMap(Set::stream)
                 .toList();
@@ -115,8 +123,7 @@ final class Agenda {
 
     /** Returns the answers that together cover exactly the model's state graph, once there are such. */
     Optional<List<PartAnswer>> cover() {
-        Collection<Set<Integer>> entered =
-                groups.byGroup(confirmations.entries()).values();
+        Collection<Set<Integer>> entered = confirmations.byGroup().values();
         return entered.stream().allMatch(this::isAnswered)
                 ? Optional.of(entered.stream().map(answers::get).toList())
                 : Optional.empty();
@@ -128,7 +135,7 @@ final class Agenda {
         confirmations.probe(possible);
         List<Item> items = items();
         if (items.stream().noneMatch(Item::needed)) {
-            narrowed.addAll(groups.byGroup(confirmations.entries()).values());
+            confirmations.byGroup().values().forEach(entries -> narrowed.add(Set.copyOf(entries)));
             items = items();
         }
         return items;
@@ -144,17 +151,22 @@ final class Agenda {
     }
 
     private List<Item> items() {
-        Map<Integer, Set<Integer>> confirmed = groups.byGroup(confirmations.entries());
-        List<Item> items = new ArrayList<>();
-        possible.forEach((group, hoped) -> {
-            Set<Integer> certain = confirmed.getOrDefault(group, Set.of());
-            Set<Integer> entries = narrowed.contains(certain) && !isAnswered(certain) ? certain : hoped;
-            if (!answers.containsKey(entries)) {
-                items.add(new Item(entries, entries.equals(certain)));
+        List<Item> needed = new ArrayList<>();
+        List<Item> speculative = new ArrayList<>();
+        for (Iterator<Integer> next = unfinished.iterator(); next.hasNext() && needed.size() < MAX_TASKS_UNDER_WAY; ) {
+            int group = next.next();
+            Set<Integer> hoped = possible.getOrDefault(group, Set.of());
+            Set<Integer> certain = confirmations.byGroup().getOrDefault(group, Set.of());
+            Set<Integer> entries = narrowed.contains(certain) && !isAnswered(certain) ? Set.copyOf(certain) : hoped;
+            if (hoped.isEmpty() || (hoped.equals(certain) && answers.containsKey(hoped))) {
+                next.remove();
+            } else if (!answers.containsKey(entries)) {
+                boolean isNeeded = entries.equals(certain);
+                (isNeeded ? needed : speculative).add(new Item(entries, isNeeded));
             }
-        });
-        items.sort(Comparator.comparing(item -> !item.needed()));
-        return items;
+        }
+        needed.addAll(speculative.subList(0, Math.min(speculative.size(), MAX_TASKS_UNDER_WAY - needed.size())));
+        return needed;
     }
 
     private boolean isAnswered(Set<Integer> entries) {
@@ -179,8 +191,10 @@ final class Agenda {
         return coversGroup;
     }
 
+    /** An exit to a confirmed entry is left aside, since ruling it out would rule out no entry. */
     private Set<Integer> unmetExits(PartAnswer answer) {
         Set<Integer> unmet = groups.exitsFrom(answer.part().configurations());
+        unmet.removeIf(exit -> confirmations.entries().contains(groups.target(exit)));
         answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
         return unmet;
     }

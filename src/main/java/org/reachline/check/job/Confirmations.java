@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -26,6 +27,7 @@ final class Confirmations {
     private final TraceBudget traces;
     private final Routes routes;
     private final Routes withoutEarlyExits;
+    private final Map<Integer, Set<Integer>> byGroup = new LinkedHashMap<>();
     private final Queue<Integer> toConsider = new ArrayDeque<>();
     private final Set<Integer> probed = new HashSet<>();
     private final Set<Integer> slowEntries = new HashSet<>();
@@ -36,11 +38,16 @@ final class Confirmations {
         probe = new ExitProbe(model, groups, interpreter);
         routes = new Routes(model);
         withoutEarlyExits = new Routes(model);
-        toConsider.add(model.initial());
+        confirm(model.initial());
     }
 
     Set<Integer> entries() {
         return routes.confirmed();
+    }
+
+    /** Returns the confirmed entries of each group that has any. The sets grow, and the caller must not change them. */
+    Map<Integer, Set<Integer>> byGroup() {
+        return byGroup;
     }
 
     /** Whether some entries are confirmed also without the early exits. */
@@ -72,7 +79,9 @@ final class Confirmations {
     void probe(Map<Integer, Set<Integer>> possible) {
         while (!toConsider.isEmpty()) {
             int entry = toConsider.remove();
-            boolean hasUnconfirmed = !entries().containsAll(requireNonNull(possible.get(groups.of(entry))));
+            boolean hasUnconfirmed =
+                    requireNonNull(byGroup.get(groups.of(entry))).size()
+                            < requireNonNull(possible.get(groups.of(entry))).size();
             if ((hasUnconfirmed || slowEntries.contains(entry)) && probed.add(entry)) {
                 probe.search(entry, entries()).stream()
                         .map(traces::admit)
@@ -82,6 +91,11 @@ final class Confirmations {
     }
 
     private void addEarly(Witness exit) {
-        toConsider.addAll(routes.add(exit));
+        routes.add(exit).forEach(this::confirm);
+    }
+
+    private void confirm(int entry) {
+        byGroup.computeIfAbsent(groups.of(entry), _ -> new HashSet<>()).add(entry);
+        toConsider.add(entry);
     }
 }

@@ -35,9 +35,6 @@ import org.reachline.task.Work;
  * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
  */
 final class JobDriver implements Job {
-    /** Limits the tasks and the replies that one job has others hold for it. */
-    private static final int MAX_TASKS_UNDER_WAY = 1024;
-
     private final JobLabel label;
     private final ParsedModel parsed;
     private final CheckOptions options;
@@ -111,10 +108,7 @@ final class JobDriver implements Job {
                 if (last && !result.isDone()) {
                     List<Agenda.Item> items = agenda.plan();
                     boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
-                    conclude(stuck)
-                            .ifPresentOrElse(
-                                    this::finish,
-                                    () -> pursue(items.subList(0, Math.min(items.size(), MAX_TASKS_UNDER_WAY))));
+                    conclude(stuck).ifPresentOrElse(this::finish, () -> pursue(items));
                 }
             } catch (RuntimeException | Error failure) {
                 ranOutOfHeap = failure instanceof OutOfMemoryError;

@@ -1,8 +1,11 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -14,7 +17,7 @@ import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
-/** One try at a task, with its levels in the preferred order or upside down. It holds memory only while it runs. */
+/** One try at a task, in one of its layouts. It holds memory only while it runs. */
 final class Attempt {
     private static final BigInteger MAX_REPORTED = BigInteger.valueOf(Long.MAX_VALUE);
 
@@ -22,6 +25,7 @@ final class Attempt {
     private final Workshop workshop;
     private final Meter meter;
     private @Nullable Reachability searching;
+    private long workBeforeSearch;
     private long statesKnown;
     private long nextEstimate;
 
@@ -32,8 +36,14 @@ final class Attempt {
         meter = new Meter(workshop.pools(), this::poll);
     }
 
-    long work() {
-        return meter.work();
+    /** Returns the work since the search for reachable moments began. */
+    long searchWork() {
+        return meter.work() - workBeforeSearch;
+    }
+
+    /** Returns a number of moments that the task has at least, worked out now. Call it only while {@link #searching}. */
+    BigInteger statesFound() {
+        return requireNonNull(searching).known();
     }
 
     long statesKnown() {
@@ -46,16 +56,13 @@ final class Attempt {
     }
 
     /** Returns an outcome whose work holds only the explored states. */
-    Outcome run(Task task, boolean upsideDown, LevelLayout.Observer observer) {
+    Outcome run(Task task, Function<Meter, List<LevelLayout>> layOut) {
         Tuning tuning = workshop.tuning();
         try (meter) {
-            List<LevelLayout> layouts =
-                    LevelLayout.of(task.model(), workshop.spaces(), tuning.grain(), meter, observer);
-            SymbolicTask symbolic = new SymbolicTask(
-                    task,
-                    upsideDown ? layouts.stream().map(LevelLayout::reversed).toList() : layouts,
-                    new Forest(meter, tuning.tidyBytes()));
+            List<LevelLayout> layouts = layOut.apply(meter);
+            SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
             Reachability reachability = new Reachability(symbolic);
+            workBeforeSearch = meter.work();
             searching = reachability;
             reachability.run();
             searching = null;

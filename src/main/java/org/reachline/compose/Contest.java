@@ -1,10 +1,10 @@
 package org.reachline.compose;
 
-import static java.util.Objects.requireNonNull;
-
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.compose.layout.Layouts;
 import org.reachline.model.Instance;
 import org.reachline.space.SpaceLimitException;
 import org.reachline.task.NoVerdictException;
@@ -15,18 +15,28 @@ import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
 /**
- * One composition. The same order of levels can cost tens of times more upside down, and the layout only guesses which
- * way is up. So a long attempt is interrupted at ever longer intervals, for a shorter one that runs the other way up.
+ * One composition. One layout of the levels can cost thousands of times more than another, and nothing tells which but
+ * trying. So the favourite's search is interrupted at ever longer intervals, for shorter trials of the others. The first
+ * to finish wins. For a plain net, one that finds more states with less work becomes the favourite.
  */
 final class Contest {
     private static final int INTERVAL_GROWTH = 4;
-    private static final int CHALLENGER_HANDICAP = 4;
+    /** The layout of components is nearly always right, so its one challenger comes later and gets less. */
+    private static final int COMPONENTS_HANDICAP = 4;
+
+    private static final int PLACES_HANDICAP = 2;
+    private static final int FIRST_TRIAL_HANDICAP = 3;
+    private static final int PLACES_EARLIER = 8;
 
     private final TimeScale scale;
     private final Task task;
     private final Workshop workshop;
     private final Budget budget;
     private final List<ComponentUse> components = new ArrayList<>();
+    private final Layouts layouts;
+    private final Standings standings = new Standings();
+    private int favourite;
+    private int layoutsTried = 1;
     private long nextChallenge;
     private long statesKnown;
     private boolean polling;
@@ -44,16 +54,21 @@ final class Contest {
         this.task = scale.shrink(task);
         this.workshop = workshop;
         this.budget = budget;
+        layouts = new Layouts(
+                this.task.model(), workshop.spaces(), workshop.tuning().grain());
         nextChallenge = workshop.tuning().challengeWork();
     }
 
     Composition run() {
         budget.poll(0);
-        Outcome outcome;
-        try {
-            outcome = new Attempt(workshop, this::pollFavourite).run(task, false, this::used);
-        } catch (Dismissed _) {
-            outcome = requireNonNull(challengersOutcome);
+        Outcome outcome = null;
+        while (outcome == null) {
+            try {
+                outcome = new Attempt(workshop, this::pollFavourite)
+                        .run(task, meter -> layouts.build(favourite, meter, this::used));
+            } catch (Dismissed _) {
+                outcome = challengersOutcome;
+            }
         }
         long built = components.stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
@@ -67,26 +82,45 @@ final class Contest {
         budget.used(components.getLast());
     }
 
-    private void pollFavourite(Attempt favourite) {
-        report(favourite);
-        if (favourite.searching() && favourite.work() >= nextChallenge) {
-            nextChallenge *= INTERVAL_GROWTH;
-            challengersOutcome = challenge(favourite.work() / CHALLENGER_HANDICAP);
-            if (challengersOutcome != null) {
-                throw new Dismissed();
-            }
+    private void pollFavourite(Attempt attempt) {
+        report(attempt);
+        long work = attempt.searchWork();
+        if (!attempt.searching() || work < nextChallenge / (layouts.byPlaces() ? PLACES_EARLIER : 1)) {
+            return;
+        }
+        nextChallenge *= INTERVAL_GROWTH;
+        standings.record(favourite, work, attempt.statesFound());
+        int handicap = layouts.byPlaces() ? PLACES_HANDICAP : COMPONENTS_HANDICAP;
+        standings.repeats(favourite, work / handicap).forEach(this::challenge);
+        while (layouts.has(layoutsTried)) {
+            challenge(new Standings.Trial(layoutsTried++, work / Math.max(handicap, FIRST_TRIAL_HANDICAP)));
+        }
+        if (layouts.byPlaces() && standings.leader() != favourite) {
+            favourite = standings.leader();
+            throw new Dismissed();
         }
     }
 
-    private @Nullable Outcome challenge(long workLimit) {
+    /** Dismisses the favourite if the trial answers the task. */
+    private void challenge(Standings.Trial trial) {
+        challengersOutcome = outcomeOf(trial);
+        if (challengersOutcome != null) {
+            throw new Dismissed();
+        }
+    }
+
+    private @Nullable Outcome outcomeOf(Standings.Trial trial) {
+        // One that runs out of room stays last.
+        standings.record(trial.layout(), trial.work(), BigInteger.ZERO);
         Attempt challenger = new Attempt(workshop, attempt -> {
             report(attempt);
-            if (attempt.searching() && attempt.work() > workLimit) {
+            if (attempt.searching() && attempt.searchWork() > trial.work()) {
+                standings.record(trial.layout(), trial.work(), attempt.statesFound());
                 throw new Dismissed();
             }
         });
         try {
-            return challenger.run(task, true, (_, _) -> {});
+            return challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {}));
         } catch (Dismissed | SpaceLimitException _) {
             return null;
         } catch (NoVerdictException failure) {

@@ -7,7 +7,7 @@ import org.reachline.compose.layout.Grain;
  * that small models take the paths of large ones. Work is in the units of the meter.
  *
  * @param tidyBytes the size of the diagrams below which none are dropped
- * @param challengeWork when the levels are first tried the other way up
+ * @param challengeWork when another layout of components is first tried; those of a plain net come sooner
  * @param nearWitnessWork how long the shortest paths to goals are sought before any path will do
  * @param guidedWitnessWork how long a path to one goal is sought state by state before it is sought on sets
  */

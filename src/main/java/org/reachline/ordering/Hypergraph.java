@@ -1,5 +1,6 @@
 package org.reachline.ordering;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Vertices that must share one order, with edges that should span few places in it. The edges come in layers, one for
@@ -44,6 +47,26 @@ public final class Hypergraph {
                 incident[vertex][--degrees[vertex]] = edge;
             }
         }
+    }
+
+    /** Returns a graph with one layer, which has all vertices. */
+    public static Hypergraph of(int size, List<int[]> edges) {
+        return new Hypergraph(size, List.of(new Layer(ContiguousSet.closedOpen(0, size), edges)));
+    }
+
+    /** Returns for each vertex the others that share an edge with it. */
+    int[][] neighbours() {
+        BitSet[] neighbours = Stream.generate(BitSet::new).limit(size).toArray(BitSet[]::new);
+        for (Edge edge : edges) {
+            BitSet members = new BitSet();
+            Arrays.stream(edge.vertices()).forEach(members::set);
+            Arrays.stream(edge.vertices()).forEach(vertex -> neighbours[vertex].or(members));
+        }
+        return IntStream.range(0, size)
+                .mapToObj(vertex -> neighbours[vertex].stream()
+                        .filter(other -> other != vertex)
+                        .toArray())
+                .toArray(int[][]::new);
     }
 
     /** Returns all vertices by their distance from one. */

@@ -3,6 +3,7 @@ package org.reachline.compose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -73,6 +74,22 @@ class ComposerAgreementTest {
                 })
                 .count();
         assertThat(bounded).isGreaterThan(SEEDS / 3);
+    }
+
+    @Test
+    void answersRandomNetsOfProcessesLikePlainExploration() {
+        long large = LongStream.range(0, SEEDS)
+                .parallel()
+                .filter(seed -> {
+                    Task task = Task.of(Models.parse(ProcessNets.random(new SplittableRandom(seed))));
+                    Optional<Outcome> explored = PlainExplorer.tryExplore(task, 2_000);
+                    explored.ifPresent(_ -> assertAgrees(task, "seed " + seed));
+                    return explored.filter(outcome ->
+                                    outcome.shares().getFirst().states().intValue() > 10)
+                            .isPresent();
+                })
+                .count();
+        assertThat(large).isGreaterThan(SEEDS / 4);
     }
 
     /** Only two starters at once could trigger {@code j}, and only through it could {@code b} force {@code x}. */

@@ -38,6 +38,31 @@ class ComposerTest {
     }
 
     @Test
+    void composesANetWithMorePlacesThanThereMayBeLevels() {
+        String rings = IntStream.range(0, 6 * 900)
+                .mapToObj(n -> "place p%d = %d transition t%1$d : p%1$d -> p%d\n"
+                        .formatted(n, n % 900 == 0 ? 1 : 0, n / 900 * 900 + (n + 1) % 900))
+                .collect(Collectors.joining());
+        Outcome outcome = compose("module Net { " + rings + "} configuration C { instance net : Net }")
+                .outcome();
+        assertThat(outcome.shares().getFirst().states())
+                .isEqualTo(BigInteger.valueOf(900).pow(6));
+    }
+
+    @Test
+    void aTransitionThatIsDisabledOverflowsNoPlace() {
+        Outcome outcome = compose("""
+                        module Net {
+                          place a = 2147483647, b
+                          transition there : 1073741823 * a -> 1073741823 * b
+                          transition back : 2147483646 * b -> 2147483646 * a
+                        }
+                        configuration C { instance net : Net }
+                        """).outcome();
+        assertThat(outcome.shares().getFirst().states()).isEqualTo(3);
+    }
+
+    @Test
     void findsAFarDeadlockAmongMoreStatesThanCouldBeExplored() {
         Model model = Models.parse(Lines.wearing(8, 15, 2));
         Outcome outcome = composer.compose(Task.of(model), _ -> {}).outcome();

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.compose.layout.Grain;
+import org.reachline.compose.layout.Layouts;
 import org.reachline.space.Spaces;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
@@ -32,7 +33,13 @@ public final class Compositions {
         Map<String, Outcome> outcomes = new LinkedHashMap<>();
         outcomes.put("composed", usual.compose(task, _ -> {}).outcome());
         outcomes.put("composed as if large", strained.compose(task, _ -> {}).outcome());
-        outcomes.put("composed upside down", new Attempt(guided, _ -> {}).run(task, true, (_, _) -> {}));
+        Layouts layouts = new Layouts(task.model(), guided.spaces(), GUIDED.grain());
+        for (int number = 1; layouts.has(number); number++) {
+            int layout = number;
+            outcomes.put(
+                    "composed in layout " + layout,
+                    new Attempt(guided, _ -> {}).run(task, meter -> layouts.build(layout, meter, (_, _) -> {})));
+        }
         return outcomes;
     }
 }

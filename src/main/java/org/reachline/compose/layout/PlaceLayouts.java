@@ -1,25 +1,73 @@
 package org.reachline.compose.layout;
 
-import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
+import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.ordering.Hypergraph;
-import org.reachline.ordering.LinearOrder;
-import org.reachline.ordering.Orders;
 import org.reachline.space.SpaceLimitException;
 
-/** Lays out a plain Petri net with a level for each place. */
+/**
+ * The layouts of a plain Petri net: a level for each of its {@link PlaceUnits} or for each place, in the orders of
+ * several heuristics, since no one of them suits most nets. An order is worked out when it is first asked for. Not
+ * thread-safe.
+ */
 final class PlaceLayouts {
-    private PlaceLayouts() {}
+    /** The concurrency of places takes a bit for each pair. */
+    private static final int MAX_PLACES = 20_000;
+    /** An order that spans more levels than this, and three times as many as the first, is too costly even to try. */
+    private static final long MAX_SPAN = 300_000;
+
+    private static final List<Heuristic> HEURISTICS = List.of(
+            new Heuristic(true, LevelGraph::bySpan),
+            new Heuristic(true, LevelGraph::byFlow),
+            new Heuristic(true, graph -> graph.bySloan(2, 1)),
+            new Heuristic(true, LevelGraph::byInvariants),
+            new Heuristic(false, graph -> graph.bySloan(1, 16)),
+            new Heuristic(false, LevelGraph::bySpan));
+
+    private final Configuration net;
+    private final TokenCeiling ceiling;
+    private final List<PlaceTransition> transitions;
+    private final List<List<Integer>> singlePlaces;
+    private final LevelGraph ofUnits;
+    private final long maxSpan;
+    private final List<List<List<Integer>>> orders = new ArrayList<>();
+    private int heuristicsUsed;
+
+    private record Heuristic(boolean byUnits, Function<LevelGraph, int[]> order) {}
+
+    PlaceLayouts(Model model, Meter meter) {
+        net = model.configurations().getFirst();
+        ceiling = TokenCeiling.of(model);
+        singlePlaces =
+                IntStream.range(0, net.places().size()).mapToObj(List::of).toList();
+        // A switch back into the net leads to markings that its transitions alone may not reach.
+        if (singlePlaces.size() > MAX_PLACES
+                || model.switches().stream().anyMatch(change -> change.target() != Switch.OUTSIDE)) {
+            transitions = PlaceTransition.of(net);
+            ofUnits = new LevelGraph(singlePlaces, transitions);
+        } else {
+            long bytes = (long) singlePlaces.size() * singlePlaces.size() / 2;
+            meter.allocate(bytes);
+            PlaceConcurrency concurrency = new PlaceConcurrency(net.places(), PlaceTransition.of(net), meter);
+            transitions = concurrency.fireable();
+            ofUnits = new LevelGraph(PlaceUnits.of(singlePlaces.size(), concurrency), transitions);
+            meter.free(bytes);
+        }
+        if (ofUnits.size() > LevelLayout.MAX_LEVELS) {
+            throw new SpaceLimitException("the net's places need more than " + LevelLayout.MAX_LEVELS + " levels");
+        }
+        int[] first = HEURISTICS.get(heuristicsUsed++).order().apply(ofUnits);
+        orders.add(ofUnits.arrange(first));
+        maxSpan = Math.max(MAX_SPAN, 3 * ofUnits.span(first));
+    }
 
     /** Whether a model is one configuration with places, and without time, events or concurrent firing. */
     static boolean suit(Model model) {
@@ -31,45 +79,30 @@ final class PlaceLayouts {
                 && Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0);
     }
 
-    static LevelLayout of(Model model, Meter meter) {
-        Configuration net = model.configurations().getFirst();
-        if (net.places().size() > LevelLayout.MAX_LEVELS) {
-            throw new SpaceLimitException("the net has more than " + LevelLayout.MAX_LEVELS + " places");
+    /** Whether there is an order with this number. No two are the same, or the reverse of each other. */
+    boolean has(int order) {
+        while (order >= orders.size() && heuristicsUsed < HEURISTICS.size()) {
+            add(HEURISTICS.get(heuristicsUsed++));
         }
-        List<int[]> edges =
-                net.transitions().stream().map(PlaceLayouts::touched).toList();
-        int[] order = LinearOrder.of(new Hypergraph(
-                net.places().size(),
-                List.of(new Hypergraph.Layer(
-                        IntStream.range(0, net.places().size()).boxed().collect(Collectors.toSet()), edges))));
-        if (lean(order, edges) < 0) {
-            Ints.reverse(order);
-        }
-        TokenCeiling ceiling = TokenCeiling.of(model);
-        return new LevelLayout.OfPlaces(Arrays.stream(order)
-                .mapToObj(place -> new PlaceLevel(place, net.places().get(place).tokens(), ceiling, meter))
-                .toList());
+        return order < orders.size();
     }
 
-    private static int[] touched(Transition transition) {
-        return Stream.of(
-                        transition.takes().stream().map(Transition.Take::place),
-                        transition.puts().stream().map(Transition.Put::place),
-                        transition.tests().stream().map(Transition.Test::place))
-                .flatMap(Function.identity())
-                .mapToInt(Integer::intValue)
-                .filter(place -> place != Transition.Test.NO_PLACE)
-                .distinct()
-                .toArray();
+    LevelLayout layout(int order, Meter meter) {
+        return new LevelLayout.OfPlaces(
+                orders.get(order).stream()
+                        .map(places -> new PlaceLevel(places, net, ceiling, meter))
+                        .toList(),
+                transitions);
     }
 
-    /** Positive if transitions start lower in this order than in its reverse, which suits saturation. */
-    private static long lean(int[] order, List<int[]> edges) {
-        int[] positions = Orders.positions(order);
-        return edges.stream()
-                .filter(edge -> edge.length > 0)
-                .map(edge -> Arrays.stream(edge).map(place -> positions[place]).summaryStatistics())
-                .mapToLong(range -> range.getMin() + range.getMax() - (order.length - 1L))
-                .sum();
+    private void add(Heuristic heuristic) {
+        LevelGraph graph = heuristic.byUnits() ? ofUnits : new LevelGraph(singlePlaces, transitions);
+        if (graph.size() <= LevelLayout.MAX_LEVELS && graph.isSparse()) {
+            int[] order = heuristic.order().apply(graph);
+            List<List<Integer>> arranged = graph.arrange(order);
+            if (graph.span(order) <= maxSpan && !orders.contains(arranged) && !orders.contains(arranged.reversed())) {
+                orders.add(arranged);
+            }
+        }
     }
 }

@@ -39,7 +39,11 @@ record TokenCeiling(long tokens) {
 
     void check(long count) {
         if (count > tokens) {
-            throw new SpaceLimitException("a place gathers more than " + tokens + " tokens, and may do so without end");
+            throw exceeded();
         }
+    }
+
+    SpaceLimitException exceeded() {
+        return new SpaceLimitException("a place gathers more than " + tokens + " tokens, and may do so without end");
     }
 }

@@ -29,7 +29,7 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
         return switch (layout) {
             case LevelLayout.OfPlaces places ->
                 ofSteps(
-                        new PlaceSteps(places.levels(), relations).byLevel(configuration),
+                        new PlaceSteps(places.levels(), relations).byLevel(places.transitions()),
                         Relation.IDENTITY,
                         relations);
             case LevelLayout.OfComponents components ->

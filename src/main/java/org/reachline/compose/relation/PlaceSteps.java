@@ -1,97 +1,123 @@
 package org.reachline.compose.relation;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.layout.PlaceEffect;
 import org.reachline.compose.layout.PlaceLevel;
-import org.reachline.model.Configuration;
-import org.reachline.model.Transition;
+import org.reachline.compose.layout.PlaceTransition;
 
 /**
- * The transitions of a plain Petri net as relations over its places. Equal tails are shared, and so are their results.
+ * The transitions of a plain Petri net as relations over its levels. Equal tails are shared, and so are their results.
  */
 final class PlaceSteps {
     private final List<PlaceLevel> levels;
     private final Relations relations;
     private final Map<Integer, Integer> levelOfPlace = new HashMap<>();
-    private final Map<Tail, Relation> tails = new HashMap<>();
+    private final Map<Tail, Relation> relationOfTail = new HashMap<>();
+    private final Map<Relation, Tail> tailOfRelation = new HashMap<>();
 
-    /** Needs at least {@code least} and fewer than {@code below} tokens, and adds {@code change}. */
-    private record Effect(long least, long below, long change) {
-        static final Effect NONE = new Effect(0, Long.MAX_VALUE, 0);
+    /** What a transition does on one level and below. */
+    private record Tail(int level, List<PlaceEffect> effects, Relation rest) {}
 
-        Effect and(Effect other) {
-            return new Effect(Math.max(least, other.least), Math.min(below, other.below), change + other.change);
-        }
-    }
-
-    private record Tail(int level, Effect effect, Relation rest) {}
+    private record Step(Tail tail, List<Integer> labels) {}
 
     PlaceSteps(List<PlaceLevel> levels, Relations relations) {
         this.levels = levels;
         this.relations = relations;
-        levels.forEach(level -> levelOfPlace.put(level.places().getFirst(), levelOfPlace.size()));
+        for (int level = 0; level < levels.size(); level++) {
+            for (int place : levels.get(level).places()) {
+                levelOfPlace.put(place, level);
+            }
+        }
     }
 
     /** Returns for each level the transitions that touch it and nothing above it. */
-    List<List<Relation>> byLevel(Configuration net) {
-        List<List<Relation>> steps = Stream.<List<Relation>>generate(ArrayList::new)
+    List<List<Relation>> byLevel(List<PlaceTransition> transitions) {
+        List<ListMultimap<Integer, Step>> stepsByNeed = Stream.<ListMultimap<Integer, Step>>generate(
+                        ArrayListMultimap::create)
                 .limit(levels.size())
                 .toList();
-        for (int index = 0; index < net.transitions().size(); index++) {
-            NavigableMap<Integer, Effect> effects = effects(net.transitions().get(index));
+        for (PlaceTransition transition : transitions) {
+            NavigableMap<Integer, List<PlaceEffect>> effects = transition.effects().stream()
+                    .collect(Collectors.groupingBy(
+                            effect -> requireNonNull(levelOfPlace.get(effect.place())),
+                            TreeMap::new,
+                            Collectors.toList()));
+            if (effects.isEmpty()) {
+                effects.put(levels.size() - 1, List.of());
+            }
             int top = effects.firstKey();
             Relation rest = Relation.IDENTITY;
             for (int level = effects.lastKey(); level > top; level--) {
-                Tail tail = new Tail(level, effects.getOrDefault(level, Effect.NONE), rest);
-                rest = tails.computeIfAbsent(tail, _ -> relation(tail, List.of()));
+                rest = relationOfTail.computeIfAbsent(
+                        new Tail(level, effects.getOrDefault(level, List.of()), rest), this::shared);
             }
-            steps.get(top).add(relation(new Tail(top, effects.firstEntry().getValue(), rest), List.of(index)));
+            List<PlaceEffect> first = effects.firstEntry().getValue();
+            int need = first.stream()
+                    .filter(effect -> effect.least() > 0)
+                    .mapToInt(PlaceEffect::place)
+                    .findFirst()
+                    .orElse(PlaceLevel.NO_PLACE);
+            stepsByNeed.get(top).put(need, new Step(new Tail(top, first, rest), List.of(transition.index())));
         }
-        return steps;
+        return Streams.zip(levels.stream(), stepsByNeed.stream(), this::startingAt)
+                .toList();
     }
 
-    private NavigableMap<Integer, Effect> effects(Transition transition) {
-        NavigableMap<Integer, Effect> effects = new TreeMap<>();
-        BiConsumer<Integer, Effect> add = (place, effect) ->
-                effects.merge(levelOfPlace.getOrDefault(place, levels.size() - 1), effect, Effect::and);
-        transition
-                .takes()
-                .forEach(take -> add.accept(take.place(), new Effect(take.weight(), Long.MAX_VALUE, -take.weight())));
-        transition.puts().forEach(put -> add.accept(put.place(), new Effect(0, Long.MAX_VALUE, put.weight())));
-        for (Transition.Test test : transition.tests()) {
-            if (test.place() != Transition.Test.NO_PLACE) {
-                add.accept(
-                        test.place(),
-                        test.atLeast()
-                                ? new Effect(test.threshold(), Long.MAX_VALUE, 0)
-                                : new Effect(0, test.threshold(), 0));
-            } else if (!test.holds(new int[0])) {
-                add.accept(test.place(), new Effect(0, 0, 0));
+    /** A level may have thousands of values and of steps, so a value is shown only those that need its marked place. */
+    private List<Relation> startingAt(PlaceLevel level, ListMultimap<Integer, Step> stepsByNeed) {
+        if (stepsByNeed.isEmpty()) {
+            return List.of();
+        }
+        return List.of(relations.of(value -> {
+            Arc arcs = Arc.END;
+            for (int need : ImmutableSet.of(PlaceLevel.NO_PLACE, level.markedPlace(value))) {
+                for (Step step : stepsByNeed.get(need)) {
+                    arcs = withArc(step.tail(), step.labels(), value, arcs);
+                }
             }
-        }
-        if (effects.isEmpty()) {
-            effects.put(levels.size() - 1, Effect.NONE);
-        }
-        return effects;
+            return arcs;
+        }));
     }
 
-    private Relation relation(Tail tail, List<Integer> labels) {
+    private Relation shared(Tail tail) {
+        Relation relation = relations.of(value -> withArc(tail, List.of(), value, Arc.END));
+        tailOfRelation.put(relation, tail);
+        return relation;
+    }
+
+    private Arc withArc(Tail tail, List<Integer> labels, int value, Arc others) {
         PlaceLevel level = levels.get(tail.level());
-        Effect effect = tail.effect();
-        return relations.of(value -> {
-            int tokens = level.tokens(value);
-            return tokens < effect.least() || tokens >= effect.below()
-                    ? Arc.END
-                    : new Arc(level.valueOf(tokens + effect.change()), tail.rest(), labels, Arc.END);
-        });
+        int target = tail.effects().isEmpty() ? value : level.after(value, tail.effects());
+        return switch (target) {
+            case PlaceLevel.DISABLED -> others;
+            case PlaceLevel.OVERFLOW -> new Arc(value, failingIfEnabled(tail.rest(), level), List.of(), others);
+            default -> new Arc(target, tail.rest(), labels, others);
+        };
+    }
+
+    /** Too many tokens on one level end the composition only if the levels below let the transition fire. */
+    private Relation failingIfEnabled(Relation rest, PlaceLevel overflowing) {
+        Tail tail = tailOfRelation.get(rest);
+        if (tail == null) {
+            throw overflowing.overflow();
+        }
+        return relations.of(value -> levels.get(tail.level()).allows(value, tail.effects())
+                ? Arc.to(value, failingIfEnabled(tail.rest(), overflowing))
+                : Arc.END);
     }
 }

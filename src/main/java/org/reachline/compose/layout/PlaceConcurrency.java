@@ -1,0 +1,124 @@
+package org.reachline.compose.layout;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.model.Place;
+
+/**
+ * Which places of a plain net may be marked together, after Kovalyov and Esparza. A place is concurrent with itself if
+ * it may hold two tokens. The relation errs on one side only: places that it calls exclusive are never marked together
+ * in a marking that is reachable from the declared one, and a transition that it calls dead never fires.
+ */
+final class PlaceConcurrency {
+    private final List<PlaceTransition> transitions;
+    private final Meter meter;
+    private final List<List<Integer>> needing;
+    private final BitSet[] concurrent;
+    private final BitSet markable = new BitSet();
+    private final BitSet fireable = new BitSet();
+    private final BitSet pending = new BitSet();
+    private final BitSet changed = new BitSet();
+    private final BitSet needingNothing = new BitSet();
+
+    PlaceConcurrency(List<Place> places, List<PlaceTransition> transitions, Meter meter) {
+        this.transitions = transitions;
+        this.meter = meter;
+        needing = Stream.<List<Integer>>generate(ArrayList::new)
+                .limit(places.size())
+                .toList();
+        concurrent = Stream.generate(BitSet::new).limit(places.size()).toArray(BitSet[]::new);
+        for (int index = 0; index < transitions.size(); index++) {
+            needingNothing.set(index);
+            for (PlaceEffect effect : transitions.get(index).effects()) {
+                if (effect.least() > 0) {
+                    needing.get(effect.place()).add(index);
+                    needingNothing.clear(index);
+                }
+            }
+        }
+        IntStream.range(0, places.size())
+                .filter(place -> places.get(place).tokens() > 0)
+                .forEach(markable::set);
+        markable.stream().forEach(place -> {
+            concurrent[place].or(markable);
+            concurrent[place].set(place, places.get(place).tokens() > 1);
+        });
+        pending.set(0, transitions.size());
+        while (!pending.isEmpty()) {
+            for (int index = pending.nextSetBit(0); index >= 0; index = pending.nextSetBit(index + 1)) {
+                pending.clear(index);
+                meter.spend(transitions.get(index).effects().size() * (1 + places.size() / 1024));
+                fire(index);
+            }
+            changed.stream().forEach(place -> needing.get(place).forEach(pending::set));
+            changed.clear();
+        }
+    }
+
+    /** Returns the places that may be marked together with one. Callers do not change the set. */
+    BitSet with(int place) {
+        return concurrent[place];
+    }
+
+    boolean isMarkable(int place) {
+        return markable.get(place);
+    }
+
+    /** Whether a place never holds two tokens. */
+    boolean isSafe(int place) {
+        return !concurrent[place].get(place);
+    }
+
+    List<PlaceTransition> fireable() {
+        return fireable.stream().mapToObj(transitions::get).toList();
+    }
+
+    /** Inhibitor arcs are left out, which can only add markings. */
+    private void fire(int index) {
+        List<PlaceEffect> effects = transitions.get(index).effects();
+        // The places that may hold a token beside those that the transition needs.
+        BitSet beside = (BitSet) markable.clone();
+        for (PlaceEffect effect : effects) {
+            if (effect.least() > 0) {
+                if (!beside.get(effect.place()) || (effect.least() > 1 && isSafe(effect.place()))) {
+                    return;
+                }
+                beside.and(concurrent[effect.place()]);
+            }
+        }
+        fireable.set(index);
+        BitSet after = new BitSet();
+        effects.stream().filter(effect -> effect.leastAfter() > 0).forEach(effect -> after.set(effect.place()));
+        for (PlaceEffect effect : effects) {
+            // A place that gains nothing was marked before, together with all that gains nothing either.
+            if (effect.change() > 0) {
+                BitSet others = (BitSet) after.clone();
+                others.set(effect.place(), effect.leastAfter() > 1);
+                others.or(beside);
+                add(effect.place(), others);
+            }
+        }
+    }
+
+    private void add(int place, BitSet others) {
+        others.andNot(concurrent[place]);
+        if (!markable.get(place)) {
+            markable.set(place);
+            needing.get(place).forEach(pending::set);
+            pending.or(needingNothing);
+        } else if (others.isEmpty()) {
+            return;
+        }
+        concurrent[place].or(others);
+        changed.set(place);
+        meter.spend(others.cardinality() / 16);
+        for (int other = others.nextSetBit(0); other >= 0; other = others.nextSetBit(other + 1)) {
+            concurrent[other].set(place);
+            changed.set(other);
+        }
+    }
+}

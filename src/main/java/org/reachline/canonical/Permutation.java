@@ -1,6 +1,7 @@
 package org.reachline.canonical;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +37,12 @@ record Permutation(int[] originals, int[] canonicals) {
 
     /** Returns the original indexes of some items, ascending. */
     List<Integer> originalsOf(List<Integer> items) {
-        return items.stream().map(this::original).sorted().toList();
+        Integer[] found = new Integer[items.size()];
+        for (int index = 0; index < found.length; index++) {
+            found[index] = originals[items.get(index)];
+        }
+        Arrays.sort(found);
+        return List.of(found);
     }
 
     <T> List<T> reorder(List<T> items) {

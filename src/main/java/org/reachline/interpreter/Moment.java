@@ -37,10 +37,11 @@ record Moment(Net net, State state, long delay) {
             start.set(member, net.transition(member).spontaneous());
         }
         return (firing == Rules.Firing.SINGLE ? start.cardinality() == 1 : !start.isEmpty())
-                && new TransitionSet(net, start)
-                        .closure(set::contains)
-                        .members()
-                        .equals(set.members())
+                && (start.equals(set.members())
+                        || new TransitionSet(net, start)
+                                .closure(set::contains)
+                                .members()
+                                .equals(set.members()))
                 && isMaximal(set);
     }
 }

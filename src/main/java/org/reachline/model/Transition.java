@@ -1,5 +1,6 @@
 package org.reachline.model;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,7 +21,9 @@ public record Transition(
         takes = List.copyOf(takes);
         puts = List.copyOf(puts);
         tests = List.copyOf(tests);
-        triggers = triggers.stream().map(List::copyOf).toList();
+        List<List<Integer>> copies = new ArrayList<>(triggers);
+        copies.replaceAll(List::copyOf);
+        triggers = List.copyOf(copies);
     }
 
     public boolean spontaneous() {

@@ -20,13 +20,17 @@ import org.reachline.warning.Warning;
 
 /**
  * Results as JUnit XML: a suite for each model and a case for each configuration and property. A finding is a failure, and a model
- * without a verdict an error. One thread uses it at a time.
+ * without a verdict an error. An instance is the suite of one model, and immutable.
  */
 public final class JUnitReport {
     private static final String WHOLE_MODEL = "model";
     private static final int TOLD_IN_A_CASE = 20;
 
-    private final List<Suite> suites = new ArrayList<>();
+    private final Suite suite;
+
+    private JUnitReport(Suite suite) {
+        this.suite = suite;
+    }
 
     private enum Mark {
         PASSED,
@@ -40,9 +44,9 @@ public final class JUnitReport {
     private record Suite(String name, double seconds, List<Case> cases, List<String> warnings) {}
 
     /** The model is asked for only if there is a counterexample to tell. */
-    public void add(Result result, Supplier<Model> model) {
+    public static JUnitReport of(Result result, Supplier<Model> model) {
         Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
-        suites.add(
+        return new JUnitReport(
                 switch (result) {
                     case Result.Complete complete ->
                         new Suite(
@@ -71,7 +75,9 @@ public final class JUnitReport {
                 });
     }
 
-    public byte[] toXml() {
+    /** Returns one file for several models. */
+    public static byte[] toXml(List<JUnitReport> reports) {
+        List<Suite> suites = reports.stream().map(report -> report.suite).toList();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
             XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(bytes, "UTF-8");

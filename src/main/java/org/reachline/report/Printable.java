@@ -28,7 +28,11 @@ public final class Printable {
     }
 
     private static String replace(String text, IntPredicate unsafe, IntFunction<String> replacement) {
-        if (text.codePoints().noneMatch(unsafe)) {
+        int plain = 0;
+        while (plain < text.length() && text.charAt(plain) >= ' ' && text.charAt(plain) <= '~') {
+            plain++;
+        }
+        if (text.substring(plain).codePoints().noneMatch(unsafe)) {
             return text;
         }
         StringBuilder safe = new StringBuilder(text.length());

@@ -27,7 +27,12 @@ public final class InstantTransitions {
         this.rules = rules;
         // Taking from a place resets its clock, so an arc with a delay cannot be used twice in one moment.
         for (int index = 0; index < transitions.size(); index++) {
-            repeatable.set(index, transitions.get(index).takes().stream().allMatch(take -> take.earliest() == 0));
+            repeatable.set(index);
+            for (Transition.Take take : transitions.get(index).takes()) {
+                if (take.earliest() > 0) {
+                    repeatable.clear(index);
+                }
+            }
         }
         neverFired.forEach(repeatable::clear);
         int rounds = 0;
@@ -77,19 +82,31 @@ public final class InstantTransitions {
     /** Drops the transitions whose tokens or events the others cannot supply, and tells whether there were any. */
     private boolean dropUnsupplied() {
         BitSet refilled = new BitSet();
-        repeatable.stream().forEach(index -> transitions.get(index).puts().forEach(put -> refilled.set(put.place())));
+        for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
+            for (Transition.Put put : transitions.get(index).puts()) {
+                refilled.set(put.place());
+            }
+        }
         int before = repeatable.cardinality();
         for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
-            Transition transition = transitions.get(index);
-            repeatable.set(
-                    index,
-                    transition.takes().stream().allMatch(take -> refilled.get(take.place())) && isDriven(transition));
+            repeatable.set(index, isSupplied(transitions.get(index), refilled));
         }
         return repeatable.cardinality() < before;
     }
 
-    private boolean isDriven(Transition transition) {
-        return transition.spontaneous()
-                || transition.triggers().stream().flatMap(List::stream).anyMatch(repeatable::get);
+    private boolean isSupplied(Transition transition, BitSet refilled) {
+        for (Transition.Take take : transition.takes()) {
+            if (!refilled.get(take.place())) {
+                return false;
+            }
+        }
+        for (List<Integer> drivers : transition.triggers()) {
+            for (int driver : drivers) {
+                if (repeatable.get(driver)) {
+                    return true;
+                }
+            }
+        }
+        return transition.spontaneous();
     }
 }

@@ -3,6 +3,7 @@ package org.reachline.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -20,8 +21,8 @@ class JUnitReportTest {
     }
 
     private static String reportOf(String error) {
-        JUnitReport report = new JUnitReport();
-        report.add(new Result.Unanswered("m", "job", Status.INVALID, error), () -> Models.parse(Models.PUSHER));
-        return new String(report.toXml(), UTF_8);
+        JUnitReport report = JUnitReport.of(
+                new Result.Unanswered("m", "job", Status.INVALID, error), () -> Models.parse(Models.PUSHER));
+        return new String(JUnitReport.toXml(List.of(report)), UTF_8);
     }
 }

@@ -4,15 +4,21 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.model.Model;
 import org.reachline.report.JUnitReport;
 import org.reachline.report.Json;
@@ -22,6 +28,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say how results are reported, and the loop that reports them. */
 public final class Reporting {
+    private static final int MOST_WRITERS = 4;
+
     @Option(names = "--json", description = "Print one JSON object a model, one a line, in the order given.")
     private boolean json;
 
@@ -40,46 +48,51 @@ public final class Reporting {
      */
     public int report(CommandLine command, Supplier<List<Ticket>> work) throws IOException {
         TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces);
-        JUnitReport suites = new JUnitReport();
+        ExecutorService writers = ThreadPools.queueing(
+                "report-", Math.min(MOST_WRITERS, Runtime.getRuntime().availableProcessors()));
         try (OutputFile junitFile = junit == null ? null : new OutputFile(junit)) {
-            Multiset<Integer> exitCodes = print(command, work.get(), (result, model) -> {
-                if (traceFolder != null) {
-                    traceFolder.write(result);
+            List<Ticket> tickets = work.get();
+            Queue<CompletableFuture<Report>> reports = new ArrayDeque<>();
+            for (Ticket ticket : tickets) {
+                reports.add(ticket.result()
+                        .thenApplyAsync(result -> write(result, ticket, tickets.size() > 1), writers));
+            }
+            Multiset<Integer> exitCodes = HashMultiset.create();
+            List<JUnitReport> suites = new ArrayList<>();
+            try (ProgressLine progress = ProgressLine.of(command.getErr(), tickets)) {
+                while (!reports.isEmpty()) {
+                    Report report = reports.remove().join();
+                    if (traceFolder != null) {
+                        traceFolder.write(report.result());
+                    }
+                    report.suite().ifPresent(suites::add);
+                    boolean isError = !json && report.result() instanceof Result.Unanswered;
+                    progress.print(isError ? command.getErr() : command.getOut(), report.text());
+                    exitCodes.add(ExitCode.of(report.result()));
                 }
-                if (junitFile != null) {
-                    suites.add(result, model);
-                }
-            });
+            }
             if (junitFile != null) {
-                junitFile.stream().write(suites.toXml());
+                junitFile.stream().write(JUnitReport.toXml(suites));
                 junitFile.commit();
             }
             if (!json && exitCodes.size() > 1) {
                 command.getOut().println(summary(exitCodes));
             }
             return Collections.max(exitCodes);
+        } finally {
+            writers.shutdownNow();
         }
     }
 
-    private interface Recorder {
-        void record(Result result, Supplier<Model> model) throws IOException;
-    }
+    private record Report(Result result, String text, Optional<JUnitReport> suite) {}
 
-    private Multiset<Integer> print(CommandLine command, List<Ticket> tickets, Recorder recorder) throws IOException {
-        Multiset<Integer> exitCodes = HashMultiset.create();
-        try (ProgressLine progress = ProgressLine.of(command.getErr(), tickets)) {
-            for (Ticket ticket : tickets) {
-                Result result = ticket.result().join();
-                Supplier<Model> model = Suppliers.memoize(ticket.model()::get);
-                recorder.record(result, model);
-                PrintWriter stream = !json && result instanceof Result.Unanswered ? command.getErr() : command.getOut();
-                progress.print(
-                        stream,
-                        json ? Json.write(result) : TextReport.of(result, model) + (tickets.size() > 1 ? "\n" : ""));
-                exitCodes.add(ExitCode.of(result));
-            }
-        }
-        return exitCodes;
+    /** Each report is written when its result arrives, so that none is left to write behind the slowest model. */
+    private Report write(Result result, Ticket ticket, boolean oneOfSeveral) {
+        Supplier<Model> model = Suppliers.memoize(ticket.model()::get);
+        return new Report(
+                result,
+                json ? Json.write(result) : TextReport.of(result, model) + (oneOfSeveral ? "\n" : ""),
+                junit == null ? Optional.empty() : Optional.of(JUnitReport.of(result, model)));
     }
 
     private static String summary(Multiset<Integer> exitCodes) {

@@ -7,11 +7,11 @@ import org.reachline.model.Location;
 /** One name, or several joined by dots. */
 public record Reference(List<Name> parts) implements Operand {
     public Name first() {
-        return parts.getFirst();
+        return parts.get(0);
     }
 
     public Name last() {
-        return parts.getLast();
+        return parts.get(parts.size() - 1);
     }
 
     public boolean isLocal() {

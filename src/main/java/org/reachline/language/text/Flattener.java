@@ -3,8 +3,9 @@ package org.reachline.language.text;
 import static com.google.common.collect.Lists.transform;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Reference;
@@ -71,13 +72,22 @@ final class Flattener {
     }
 
     private void rejectDriverCycles() {
+        // A cycle consists of forced transitions that forced ones drive, and most nets have few of those.
+        Map<Integer, List<Integer>> forcedDrivers = new LinkedHashMap<>();
+        for (int index = 0; index < transitions.size(); index++) {
+            for (List<Integer> drivers : transitions.get(index).triggers()) {
+                for (int driver : drivers) {
+                    if (!transitions.get(driver).spontaneous()) {
+                        forcedDrivers
+                                .computeIfAbsent(index, _ -> new ArrayList<>())
+                                .add(driver);
+                    }
+                }
+            }
+        }
         DependencyOrder.of(
-                range(0, transitions.size()).stream()
-                        .filter(index -> !transitions.get(index).spontaneous())
-                        .toList(),
-                index -> transitions.get(index).triggers().stream()
-                        .flatMap(List::stream)
-                        .toList(),
+                forcedDrivers.keySet(),
+                index -> forcedDrivers.getOrDefault(index, List.of()),
                 cycle -> new ModelException(
                         transitions.get(cycle.getFirst()).location(),
                         "in configuration " + root.name + ", events drive each other in a cycle: "
@@ -99,6 +109,10 @@ final class Flattener {
     }
 
     private static List<Integer> range(int first, int count) {
-        return IntStream.range(first, first + count).boxed().toList();
+        List<Integer> indexes = new ArrayList<>(count);
+        for (int index = first; index < first + count; index++) {
+            indexes.add(index);
+        }
+        return indexes;
     }
 }

@@ -91,8 +91,8 @@ final class Scope {
 
     int place(Reference path) {
         Scope scope = this;
-        for (Name instance : path.parts().subList(0, path.parts().size() - 1)) {
-            scope = scope.child(instance);
+        for (int index = 0; index < path.parts().size() - 1; index++) {
+            scope = scope.child(path.parts().get(index));
         }
         return scope.place(path.last());
     }

@@ -1,10 +1,7 @@
 package org.reachline.check;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +36,7 @@ public record Counterexample(
     public record Entry(
             @JsonProperty("wait") long delay,
             @Nullable List<String> fire,
-            @JsonProperty("switch") @Nullable String switchName) {
-        private static final Interner<Entry> READ = Interners.newWeakInterner();
-
-        /** Traces repeat a few entries very often, and a client holds the results of a whole night. */
-        @JsonCreator
-        static Entry read(
-                @JsonProperty("wait") long delay,
-                @JsonProperty("fire") @Nullable List<String> fire,
-                @JsonProperty("switch") @Nullable String switchName) {
-            return READ.intern(new Entry(delay, fire, switchName));
-        }
-    }
+            @JsonProperty("switch") @Nullable String switchName) {}
 
     /** Orders the shortest first, and those whose traces are left out last. */
     public static Comparator<Counterexample> shortestFirst() {

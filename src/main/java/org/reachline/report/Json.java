@@ -27,6 +27,7 @@ public final class Json {
                     .build())
             .propertyNamingStrategy(NAMING)
             .addModule(WholeNumbers.module())
+            .addModule(UnreadTrace.module())
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -80,6 +81,11 @@ public final class Json {
      */
     public static <T> T read(byte[] json, Class<T> type) {
         return read(MAPPER.readerFor(type), json);
+    }
+
+    /** Like {@link #read}, for one line that a cluster has written: the entries of its traces are read only when used. */
+    public static <T> T readReply(byte[] json, Class<T> type) {
+        return read(MAPPER.readerFor(type).withAttribute(UnreadTrace.SOURCE, json), json);
     }
 
     /** Also refuses unknown and repeated fields: in a request, each would be a wish that is not carried out. */

@@ -114,6 +114,6 @@ public final class ClusterClient implements AutoCloseable {
         if (!HttpStatus.forStatus(response.statusCode()).isSuccess()) {
             throw new RefusedException(Replies.Problem.in(response));
         }
-        return Json.read(response.body(), type);
+        return Json.readReply(response.body(), type);
     }
 }

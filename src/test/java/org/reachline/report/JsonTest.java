@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
 
 class JsonTest {
     @Test
@@ -32,5 +36,24 @@ class JsonTest {
 
         assertThat(Json.read(Json.write(count).getBytes(UTF_8), BigInteger.class))
                 .isEqualTo(count);
+    }
+
+    @Test
+    void aReplyIsWrittenAsItCameAndItsTracesAreReadOnDemand() {
+        List<Counterexample.Entry> trace = List.of(
+                new Counterexample.Entry(3, List.of("größe.]", "b"), null), new Counterexample.Entry(0, null, "s"));
+        Counterexample whole = new Counterexample(Counterexample.Kind.DEADLOCK, null, null, "Ä", trace, null);
+        Counterexample leftOut =
+                new Counterexample(Counterexample.Kind.INVARIANT, "i", null, "B", List.of(), "too long");
+        Result result = new Result.Unanswered("模型", "job", Status.FAILED, "full", List.of(whole, leftOut, whole));
+        String json = Json.write(result);
+
+        Result reply = Json.readReply(json.getBytes(StandardCharsets.UTF_8), Result.class);
+        assertThat(VerdictText.counterexamples(reply)).allMatch(found -> found.trace() instanceof UnreadTrace);
+        assertThat(reply).isEqualTo(result);
+        assertThat(Json.write(reply)).isEqualTo(json);
+        String withNewField = json.replace("\"wait\":3", "\"wait\":3,\"new\":1");
+        assertThat(Json.write(Json.readReply(withNewField.getBytes(StandardCharsets.UTF_8), Result.class)))
+                .isEqualTo(withNewField);
     }
 }

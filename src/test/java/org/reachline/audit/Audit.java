@@ -69,6 +69,9 @@ public final class Audit implements Callable<Integer> {
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+        if (step == Step.RUN && !Clock.canBeSet()) {
+            System.err.println("Without a C compiler there are no wrong clocks.");
+        }
         Command reachline = Command.of(launcher);
         Path models = (workloadFolder == null ? folder.resolve("workload") : workloadFolder).toAbsolutePath();
         Workload workload =

@@ -41,8 +41,8 @@ class AuditTest {
         Workload workload =
                 Workload.generate(REACHLINE, folder.resolve("workload"), new Workload.Size(3, 10_000, 100_000), SEED);
         trial = new Trial(REACHLINE, workload, folder, SEED);
-        stalls = trial.recordUnderFaults(new Machines.Shared(), 4, (int)
-                Stream.of(Fault.values()).filter(fault -> !fault.needsRoot()).count());
+        Machines machines = new Machines.Shared();
+        stalls = trial.recordUnderFaults(machines, 4, Fault.possibleOn(machines).size());
         record = trial.readRecord();
     }
 

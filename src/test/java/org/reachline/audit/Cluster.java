@@ -20,17 +20,21 @@ final class Cluster implements AutoCloseable {
             throws IOException, InterruptedException {
         int members = size < 8 ? 3 : 5;
         Command init = reachline.with("cluster", "init", "-o", connectionFile);
+        Optional<Path> clockLibrary = Clock.buildLibrary(connectionFile.getParent());
         for (int index = 0; index < size; index++) {
             String name = "node-" + (index + 1);
             Path home = connectionFile.resolveSibling(name);
             Path root = Files.createDirectories(home.resolve("disk"));
             var disk = new Disk(root, home.resolve("backup"));
+            var clock = new Clock(home.resolve("clock"));
+            clock.set(Duration.ZERO);
             Machines.Place place = machines.add(name, root);
             Command command = reachline
+                    .under(clockLibrary.map(clock::wrapper).orElse(Command.of()))
                     .under(place.wrapper())
                     .with("node", "--cluster", connectionFile, "--data", disk.data(), "--name", name, "--machine", name)
                     .with("--host", place.host(), "--port", place.port(), "--threads", 1, "--memory", "600m");
-            nodes.add(new Node(name, index < members, disk, command, home.resolve("log")));
+            nodes.add(new Node(name, index < members, disk, clock, command, home.resolve("log")));
             if (index < members) {
                 init = init.with(name + "=" + place.host() + ":" + place.port());
             }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 /** A node's folder, and the harm that can come to it. */
 final class Disk {
     private static final int MOST_BYTES_SEARCHED = 1 << 20;
+    private static final int NEARLY_FULL_FREE_BYTES = 100_000;
 
     private final Path data;
     private final Path filler;
@@ -44,6 +45,14 @@ final class Disk {
     /** Only for a file system of the node's own. */
     void fill() throws IOException, InterruptedException {
         Command.of("dd").attempt("if=/dev/zero", "of=" + filler, "bs=1M", "oflag=append", "conv=notrunc");
+    }
+
+    /** Fills the file system but for a little, so that small writes succeed and large ones do not. */
+    void fillNearly() throws IOException, InterruptedException {
+        fill();
+        try (FileChannel channel = FileChannel.open(filler, StandardOpenOption.WRITE)) {
+            channel.truncate(Math.max(0, channel.size() - NEARLY_FULL_FREE_BYTES));
+        }
     }
 
     void free() throws IOException {

@@ -1,5 +1,9 @@
 package org.reachline.audit;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The kinds of harm that the nemesis does. */
 enum Fault {
     KILL,
@@ -16,11 +20,27 @@ enum Fault {
     PARTITION_LEADER,
     ONE_WAY_PARTITION,
     CUT_LINK,
-    FULL_DISK;
+    FULL_DISK,
+    FULL_LEADER_DISK,
+    FULL_MEMBER_DISKS,
+    FULL_FOLLOWER_AND_NEW_LEADER,
+    WRONG_CLOCK,
+    WRONG_LEADER_CLOCK,
+    LATE_WORKERS;
 
-    boolean needsRoot() {
+    /** Returns the faults that can be done on these machines. */
+    static List<Fault> possibleOn(Machines machines) throws IOException, InterruptedException {
+        boolean clocks = Clock.canBeSet();
+        return Stream.of(values())
+                .filter(fault -> machines instanceof Machines.Isolated || !fault.needsRoot())
+                .filter(fault -> clocks || (fault != WRONG_CLOCK && fault != WRONG_LEADER_CLOCK))
+                .toList();
+    }
+
+    private boolean needsRoot() {
         return switch (this) {
-            case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK, FULL_DISK -> true;
+            case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK -> true;
+            case FULL_DISK, FULL_LEADER_DISK, FULL_MEMBER_DISKS, FULL_FOLLOWER_AND_NEW_LEADER -> true;
             default -> false;
         };
     }
@@ -31,6 +51,14 @@ enum Fault {
     }
 
     boolean aimsAtLeader() {
-        return this == KILL_LEADER || this == PAUSE_LEADER || this == PARTITION_LEADER || this == STALE_MAJORITY;
+        return switch (this) {
+            case KILL_LEADER, PAUSE_LEADER, PARTITION_LEADER, STALE_MAJORITY -> true;
+            case FULL_LEADER_DISK, FULL_FOLLOWER_AND_NEW_LEADER, WRONG_LEADER_CLOCK -> true;
+            default -> false;
+        };
+    }
+
+    boolean hasOneVictim() {
+        return this != KILL_ALL && this != FLIP_STORES && this != FULL_MEMBER_DISKS && this != LATE_WORKERS;
     }
 }

@@ -12,13 +12,16 @@ import java.util.stream.Stream;
 record Injector(Cluster cluster, Machines machines, FaultLog log) {
     private static final Duration TIME_TO_WRITE = Duration.ofSeconds(3);
     private static final Duration TIME_TO_RESTART_AND_ELECT = Duration.ofSeconds(12);
+    private static final Duration WORKERS_DELAY = Duration.ofSeconds(10);
+    private static final List<Duration> CLOCK_ERRORS =
+            List.of(Duration.ofHours(2), Duration.ofDays(31), Duration.ofDays(3650));
 
     void apply(Fault fault, Node leader, SplittableRandom random) throws IOException, InterruptedException {
         var others = new ArrayList<>(cluster.nodes());
         Collections.shuffle(others, random);
         Node victim = fault.aimsAtLeader() ? leader : others.getFirst();
         others.remove(victim);
-        log.note(fault + " " + (fault == Fault.KILL_ALL || fault == Fault.FLIP_STORES ? "everywhere" : victim.name()));
+        log.note(fault + " " + (fault.hasOneVictim() ? victim.name() : "everywhere"));
         switch (fault) {
             case KILL, KILL_LEADER -> victim.kill().backUp();
             case PAUSE, PAUSE_LEADER -> victim.pause();
@@ -33,6 +36,28 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
             case OLD_DISK -> victim.kill().restore();
             case STALE_MAJORITY -> leaveStaleMajority(victim, others);
             case FULL_DISK -> victim.disk().fill();
+            case FULL_LEADER_DISK -> victim.disk().fillNearly();
+            case FULL_MEMBER_DISKS -> {
+                for (Node member : cluster.members()) {
+                    member.disk().fillNearly();
+                }
+            }
+            case FULL_FOLLOWER_AND_NEW_LEADER -> {
+                Node follower =
+                        others.stream().filter(Node::isMember).findFirst().orElseThrow();
+                log.note("  filling " + follower);
+                follower.disk().fillNearly();
+                victim.kill();
+                victim.run();
+                Thread.sleep(TIME_TO_RESTART_AND_ELECT);
+            }
+            case WRONG_CLOCK, WRONG_LEADER_CLOCK -> swingClock(victim, random);
+            case LATE_WORKERS -> {
+                cluster.nodes().parallelStream().forEach(Node::kill);
+                run(cluster.members());
+                Thread.sleep(WORKERS_DELAY);
+                run(cluster.nodes());
+            }
             case PARTITION, PARTITION_LEADER -> {
                 int company = random.nextInt(cluster.nodes().size() / 2);
                 List<Node> side = Stream.concat(
@@ -48,6 +73,22 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
             }
             case CUT_LINK -> cut(List.of(victim), List.of(others.getFirst()));
         }
+    }
+
+    private static void run(List<Node> nodes) throws IOException, InterruptedException {
+        for (Node node : nodes) {
+            node.run();
+        }
+    }
+
+    /** Sets a clock wrong for long enough that jobs end under it, and then as wrong the other way. */
+    private void swingClock(Node victim, SplittableRandom random) throws IOException, InterruptedException {
+        Duration error =
+                CLOCK_ERRORS.get(random.nextInt(CLOCK_ERRORS.size())).multipliedBy(random.nextBoolean() ? 1 : -1);
+        log.note("  off by " + error.toHours() + " hours, and then the other way");
+        victim.clock().set(error);
+        Thread.sleep(TIME_TO_WRITE);
+        victim.clock().set(error.negated());
     }
 
     private void cut(List<Node> senders, List<Node> receivers) throws IOException, InterruptedException {

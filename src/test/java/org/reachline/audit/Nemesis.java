@@ -78,10 +78,9 @@ final class Nemesis {
         return count;
     }
 
-    private Fault upcoming() {
+    private Fault upcoming() throws IOException, InterruptedException {
         if (deck.isEmpty()) {
-            var faults = new ArrayList<>(List.of(Fault.values()));
-            faults.removeIf(fault -> fault.needsRoot() && machines instanceof Machines.Shared);
+            var faults = new ArrayList<>(Fault.possibleOn(machines));
             Collections.shuffle(faults, schedule);
             deck.addAll(faults);
         }
@@ -98,6 +97,7 @@ final class Nemesis {
                 log.note("  " + node.name() + " has ended by itself");
             }
             node.disk().free();
+            node.clock().set(Duration.ZERO);
             node.run();
         }
         log.note("  undone");

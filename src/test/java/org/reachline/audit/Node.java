@@ -10,15 +10,17 @@ final class Node {
     private final String name;
     private final boolean member;
     private final Disk disk;
+    private final Clock clock;
     private final Command command;
     private final Path log;
     private Process process;
     private int logStart;
 
-    Node(String name, boolean member, Disk disk, Command command, Path log) {
+    Node(String name, boolean member, Disk disk, Clock clock, Command command, Path log) {
         this.name = name;
         this.member = member;
         this.disk = disk;
+        this.clock = clock;
         this.command = command;
         this.log = log;
     }
@@ -33,6 +35,10 @@ final class Node {
 
     Disk disk() {
         return disk;
+    }
+
+    Clock clock() {
+        return clock;
     }
 
     boolean isAlive() {

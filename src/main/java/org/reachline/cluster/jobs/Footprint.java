@@ -6,7 +6,7 @@ final class Footprint {
     private static final int JOB_HEAP_BYTES = 1_500;
 
     /** A part's key and its count of references. */
-    private static final int PART_HEAP_BYTES = 350;
+    private static final int PART_HEAP_BYTES = 400;
 
     private long diskBytes;
     private long heapBytes;

@@ -31,6 +31,9 @@ public record JobListing(List<JobView> views, @Nullable Long next) {
                     entry.job().sequence())) {
                 continue;
             }
+            if (entry.ended().isDone() && !query.admits(entry.ended().join().status())) {
+                continue; // Its view would be read from disk.
+            }
             JobView view = viewer.apply(entry);
             if (query.admits(view.status())) {
                 if (views.size() == query.limit() || bytes >= MOST_BYTES) {

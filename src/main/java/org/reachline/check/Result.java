@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.task.Progress;
 import org.reachline.warning.Warning;
 
-/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. */
+/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. It holds no map, so that it can be turned from CBOR into JSON without being decoded. */
 @JsonTypeInfo(
         use = JsonTypeInfo.Id.NAME,
         include = JsonTypeInfo.As.EXISTING_PROPERTY,
@@ -38,6 +39,11 @@ public sealed interface Result {
     @JsonProperty
     Status status();
 
+    /** Is null unless the model was compared with an old one. */
+    default @Nullable Against against() {
+        return null;
+    }
+
     /**
      * The verdict on the whole state graph.
      *
@@ -54,8 +60,24 @@ public sealed interface Result {
             List<ConfigurationResult> configurations,
             List<PropertyResult> properties,
             List<Warning> warnings,
-            JobWork work)
+            JobWork work,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Against against)
             implements Result {
+        public Complete(
+                String model,
+                String job,
+                BigInteger states,
+                @Nullable BigInteger edges,
+                boolean deadlock,
+                List<ConfigurationResult> configurations,
+                List<PropertyResult> properties,
+                List<Warning> warnings,
+                JobWork work) {
+            this(model, job, states, edges, deadlock, configurations, properties, warnings, work, null);
+        }
+
         public Complete {
             properties = Objects.requireNonNullElse(properties, List.of());
         }
@@ -80,7 +102,19 @@ public sealed interface Result {
 
     /** The first counterexample of a job that was told to fail fast. */
     @JsonIgnoreProperties(value = "status", allowGetters = true)
-    record Stopped(String model, String job, Counterexample counterexample, JobWork work) implements Result {
+    record Stopped(
+            String model,
+            String job,
+            Counterexample counterexample,
+            JobWork work,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Against against)
+            implements Result {
+        public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
+            this(model, job, counterexample, work, null);
+        }
+
         @Override
         public Status status() {
             return Status.STOPPED;
@@ -95,8 +129,20 @@ public sealed interface Result {
      *
      * @param counterexamples those that a failed job had found and replayed
      */
-    record Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples)
+    record Unanswered(
+            String model,
+            String job,
+            Status status,
+            String error,
+            List<Counterexample> counterexamples,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Against against)
             implements Result {
+        public Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples) {
+            this(model, job, status, error, counterexamples, null);
+        }
+
         public Unanswered {
             counterexamples = Objects.requireNonNullElse(counterexamples, List.of());
         }

@@ -5,13 +5,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.reachline.cli.checking.Checks;
+import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.output.Reporting;
+import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "check", description = "Check models and wait for their results, on this machine or on a cluster.")
@@ -19,8 +20,8 @@ final class CheckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(arity = "1..*", paramLabel = "MODEL", description = "A .tnces or .pnml file, plain or gzipped.")
-    private List<Path> models;
+    @Mixin
+    private Revisions revisions;
 
     @Mixin
     private Venue venue;
@@ -33,7 +34,9 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (Checks checks = venue.open(flags.options())) {
+        CheckOptions options = flags.options();
+        List<Path> models = revisions.files(spec.commandLine().getErr());
+        try (Checks checks = venue.open(options, revisions.old())) {
             return reporting.report(
                     spec.commandLine(), () -> models.stream().map(checks::start).toList());
         }

@@ -47,6 +47,9 @@ public final class Main {
 
     public static void main(String[] arguments) {
         ThreadFailures.haltOnDeath(ExitCode.NO_VERDICT);
+        // The JDK ends a TLS handshake that names a host with an underscore. Nodes have one certificate, and need no
+        // name.
+        System.setProperty("jdk.tls.server.disableExtensions", "server_name");
         Preloading.start(System.getProperty("reachline.role", ""));
         System.setErr(new PrintableLog());
         int exitCode = run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments);

@@ -5,8 +5,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
@@ -14,6 +17,7 @@ import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.Connection;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.language.diagnostic.ModelException;
 import org.reachline.report.Json;
 import org.reachline.report.TextReport;
 import org.reachline.task.CheckOptions;
@@ -23,7 +27,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "submit", description = "Submit models to a cluster, and print each job's id once the job is durable.")
@@ -31,8 +34,8 @@ final class SubmitCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(arity = "1..*", paramLabel = "MODEL", description = "A .tnces or .pnml file, plain or gzipped.")
-    private List<Path> models;
+    @Mixin
+    private Revisions revisions;
 
     @Option(names = "--json", description = "Print one JSON object a model, also for those that get no job.")
     private boolean json;
@@ -46,8 +49,10 @@ final class SubmitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         CheckOptions options = flags.options();
+        List<Path> models = revisions.files(spec.commandLine().getErr());
+        Sources old = revisions.old();
         try (ClusterClient client = connection.open();
-                Submitter submitter = new Submitter(client, options)) {
+                Submitter submitter = new Submitter(client, options, old)) {
             List<CompletableFuture<Result>> receipts =
                     models.stream().map(model -> submit(submitter, model)).toList();
             int exitCode = ExitCode.CLEAN;
@@ -58,28 +63,39 @@ final class SubmitCommand implements Callable<Integer> {
         }
     }
 
+    /** A model with a mistake still becomes a job, so that the night's results show it. */
     private static CompletableFuture<Result> submit(Submitter submitter, Path model) {
+        AtomicReference<ModelException> mistake = new AtomicReference<>();
         return submitter
-                .submit(model, SubmitCommand::validSources)
-                .<Result>thenApply(job -> new Result.Pending(model.toString(), job, Status.QUEUED, Progress.NONE))
+                .submit(model, file -> read(file, mistake::set))
+                .thenApply(job -> mistake.get() == null
+                        ? new Result.Pending(model.toString(), job, Status.QUEUED, Progress.NONE)
+                        : Failures.asResult(model, job, mistake.get()))
                 .exceptionally(failure -> Failures.asResult(model, "", failure));
     }
 
     private int print(Result receipt) {
         if (json) {
             spec.commandLine().getOut().println(Json.write(receipt));
-        } else if (receipt instanceof Result.Unanswered unanswered) {
-            spec.commandLine().getErr().println(TextReport.of(unanswered));
         } else {
-            spec.commandLine().getOut().println(receipt.job());
+            if (receipt instanceof Result.Unanswered unanswered) {
+                spec.commandLine().getErr().println(TextReport.of(unanswered));
+            }
+            if (!receipt.job().isEmpty()) {
+                spec.commandLine().getOut().println(receipt.job());
+            }
         }
         return receipt.status() == Status.QUEUED ? ExitCode.CLEAN : ExitCode.of(receipt);
     }
 
-    /** Nobody waits for the result, so a mistake is told now and not in the morning. */
-    private static Sources validSources(Path model) {
-        Sources sources = Sources.collect(model);
-        var _ = ModelReader.parse(sources);
+    /** Nobody waits for the result, so a mistake is also told now. */
+    private static Sources read(Path model, Consumer<ModelException> mistakes) {
+        Sources sources = Sources.collectUpToFault(model);
+        try {
+            var _ = ModelReader.parse(sources);
+        } catch (ModelException mistake) {
+            mistakes.accept(mistake);
+        }
         return sources;
     }
 }

@@ -1,7 +1,10 @@
 package org.reachline.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
 import org.reachline.check.Status;
 import org.reachline.task.Progress;
 
@@ -10,6 +13,8 @@ import org.reachline.task.Progress;
  *
  * @param endedMillis is 0 until the job has ended
  * @param verdicts is empty unless the job is complete
+ * @param findings those that the verdicts do not show: failed properties, or all that a job found before it ended early
+ * @param error the start of the result's
  */
 public record JobSummary(
         String job,
@@ -19,7 +24,10 @@ public record JobSummary(
         long submittedMillis,
         long endedMillis,
         Progress progress,
-        List<Verdict> verdicts) {
+        List<Verdict> verdicts,
+        List<String> findings,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Against against,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     /** What was found in one configuration. {@code violated} also names the properties that fail there. */
     public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
 }

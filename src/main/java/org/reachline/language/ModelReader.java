@@ -3,15 +3,20 @@ package org.reachline.language;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.pnml.PnmlReader;
+import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.FileParser;
 import org.reachline.language.syntax.Name;
+import org.reachline.language.text.Definitions;
 import org.reachline.language.text.ModelBuilder;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -39,12 +44,41 @@ public final class ModelReader {
                         .sum(),
                 sources.main());
         Map<String, String> spellings = spellings(sources);
-        SourceFile main = find(sources, spellings, sources.main())
-                .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
+        SourceFile main = main(sources, spellings);
         if (main.length(1) == 0) {
             throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
         }
         return main.isXml() ? new ParsedModel(readPnml(main)) : readText(sources, spellings, main);
+    }
+
+    /** Whether the files parse and declare something, but no configuration: they are there to be imported. */
+    public static boolean isLibrary(Sources sources) {
+        Map<String, String> spellings = spellings(sources);
+        SourceFile main = main(sources, spellings);
+        if (main.isXml() || surelyConfigures(main)) {
+            return false;
+        }
+        List<Declaration> declarations = declarations(sources, spellings, main);
+        return !declarations.isEmpty() && declarations.stream().noneMatch(Declaration.Configuration.class::isInstance);
+    }
+
+    static Definitions definitions(Sources sources) {
+        Map<String, String> spellings = spellings(sources);
+        SourceFile main = main(sources, spellings);
+        return main.isXml()
+                ? Definitions.ofNet(readPnml(main).configurations().getFirst())
+                : Definitions.of(declarations(sources, spellings, main));
+    }
+
+    private static List<Declaration> declarations(Sources sources, Map<String, String> spellings, SourceFile main) {
+        List<Declaration> declarations = new ArrayList<>();
+        new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, declarations::add);
+        return declarations;
+    }
+
+    private static SourceFile main(Sources sources, Map<String, String> spellings) {
+        return find(sources, spellings, sources.main())
+                .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
     }
 
     private static Model readPnml(SourceFile file) {
@@ -58,6 +92,12 @@ public final class ModelReader {
         new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, builder::add);
         Model model = builder.build(main.name());
         return new ParsedModel(model, builder.openInputs(), builder.droppedInvariants(), builder.allowed());
+    }
+
+    /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */
+    private static boolean surelyConfigures(SourceFile file) {
+        return new String(file.firstBytes(Limit.TEXT_BYTES.maximum()), StandardCharsets.ISO_8859_1)
+                .contains("\nconfiguration ");
     }
 
     private static SourceFile imported(Sources sources, Map<String, String> spellings, Name path) {

@@ -28,16 +28,33 @@ final class SourceCollector {
     private final LimitedTotal storedBytes = new LimitedTotal(Limit.STORED_BYTES);
 
     Sources collect(Path path) {
-        SourceFile main;
+        SourceFile main = loadMain(path);
+        loadImports(main);
+        return new Sources(main.name(), files, links);
+    }
+
+    Sources collectUpToFault(Path path) {
+        SourceFile main = loadMain(path);
         try {
-            main = load(path, ImportPaths.resolve("", path.toString()));
+            loadImports(main);
+        } catch (ModelException _) {
+            // The faulty file is among those loaded, or else its import fails again.
+        }
+        return new Sources(main.name(), files, links);
+    }
+
+    private SourceFile loadMain(Path path) {
+        try {
+            return load(path, ImportPaths.resolve("", path.toString()));
         } catch (IOException e) {
             throw new ModelException(path.toString(), "cannot read the file: " + reason(e));
         }
+    }
+
+    private void loadImports(SourceFile main) {
         if (!main.isXml()) {
             new ImportWalk(this::open, IMPORTS::of).walk(main, _ -> {});
         }
-        return new Sources(main.name(), files, links);
     }
 
     private SourceFile open(Name imported) {

@@ -1,7 +1,9 @@
 package org.reachline.language;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.reachline.language.diagnostic.ModelException;
 
 /**
  * All the files of one model, as stored on disk: what a client sends to a cluster. Names are only labels, and reading
@@ -16,16 +19,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param files by name; an import means the name that {@link ImportPaths#resolve} gives
  * @param links the imports that mean another name instead, as symbolic links cause; keyed by {@link ImportPaths#join}
+ * @param against the old model that this one is to be compared with
  */
-public record Sources(String main, Map<String, byte[]> files, Map<String, String> links) {
-    public Sources(String main, Map<String, byte[]> files, @Nullable Map<String, String> links) {
+public record Sources(
+        String main,
+        Map<String, byte[]> files,
+        Map<String, String> links,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sources against) {
+    public Sources(
+            String main, Map<String, byte[]> files, @Nullable Map<String, String> links, @Nullable Sources against) {
+        checkArgument(against == null || against.against == null, "the old model cannot have an old model of its own");
         this.main = requireNonNull(main, "main");
         this.files = ImmutableSortedMap.copyOf(files);
         this.links = ImmutableSortedMap.copyOf(links == null ? Map.<String, String>of() : links);
+        this.against = against;
+    }
+
+    public Sources(String main, Map<String, byte[]> files, Map<String, String> links) {
+        this(main, files, links, null);
     }
 
     public Sources(String main, Map<String, byte[]> files) {
         this(main, files, Map.of());
+    }
+
+    public Sources withAgainst(@Nullable Sources old) {
+        return new Sources(main, files, links, old);
+    }
+
+    /**
+     * Reads the files as far as the first fault, which reading the model from them then meets again. Throws {@link
+     * ModelException} only if the main file cannot be read.
+     */
+    public static Sources collectUpToFault(Path main) {
+        return new SourceCollector().collectUpToFault(main);
     }
 
     /** Reads a file and all that it imports. Throws {@link ModelException} if one cannot be found or read. */
@@ -38,12 +65,13 @@ public record Sources(String main, Map<String, byte[]> files, Map<String, String
         return other instanceof Sources that
                 && main.equals(that.main)
                 && links.equals(that.links)
+                && Objects.equals(against, that.against)
                 && contents().equals(that.contents());
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(main, links, contents());
+        return Objects.hash(main, links, against, contents());
     }
 
     private Map<String, ByteBuffer> contents() {

@@ -1,5 +1,6 @@
 package org.reachline.report;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,8 +38,8 @@ public final class Endings {
                         .map(loss -> lost(loss, model, end))
                         .toList();
             case DEADLOCK ->
-                Standstill.at(model, end).stream()
-                        .flatMap(waiting -> waiting.reasons().stream().map(reason -> under(waiting.instance(), reason)))
+                suspectsAtDeadlock(model, end).stream()
+                        .flatMap(suspect -> suspect.reasons().stream().map(reason -> suspect.module() + ": " + reason))
                         .toList();
             case INVARIANT -> {
                 Configuration configuration = model.configurations().get(end.configuration());
@@ -64,8 +65,20 @@ public final class Endings {
                         tokens(moved, source, end));
     }
 
-    private static String under(String instance, String reason) {
-        return instance + ": " + (reason.startsWith(instance + ".") ? reason.substring(instance.length() + 1) : reason);
+    /** Returns the modules that wait, the likeliest cause first. */
+    static List<Suspect> suspectsAtDeadlock(Model model, State end) {
+        return Standstill.at(model, end).stream()
+                .sorted(Comparator.comparing(Standstill::role))
+                .map(waiting -> new Suspect(
+                        waiting.instance(),
+                        waiting.reasons().stream()
+                                .map(reason -> within(waiting.instance(), reason))
+                                .toList()))
+                .toList();
+    }
+
+    private static String within(String instance, String reason) {
+        return reason.startsWith(instance + ".") ? reason.substring(instance.length() + 1) : reason;
     }
 
     private static String tokens(Stream<Integer> places, Configuration configuration, State state) {

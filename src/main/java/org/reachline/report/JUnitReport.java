@@ -11,8 +11,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.model.Model;
@@ -41,38 +44,41 @@ public final class JUnitReport {
 
     private record Case(String name, Mark mark, String message, String detail) {}
 
-    private record Suite(String name, double seconds, List<Case> cases, List<String> warnings) {}
+    private record Suite(String name, double seconds, List<Case> cases, List<String> output) {}
 
     /** The model is asked for only if there is a counterexample to tell. */
     public static JUnitReport of(Result result, Supplier<Model> model) {
         Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
-        return new JUnitReport(
-                switch (result) {
-                    case Result.Complete complete ->
-                        new Suite(
-                                result.model(),
-                                complete.work().seconds(),
-                                Stream.concat(
-                                                complete.configurations().stream()
-                                                        .map(row -> caseOf(row, playback)),
-                                                complete.properties().stream()
-                                                        .map(property -> caseOf(property, playback)))
-                                        .toList(),
-                                complete.warnings().stream()
-                                        .map(Warning::toString)
-                                        .toList());
-                    case Result.Stopped stopped -> {
-                        Counterexample found = stopped.counterexample();
-                        Case only = new Case(
-                                found.configuration(),
-                                Mark.FAILURE,
-                                Endings.title(found),
-                                tell(List.of(found), playback));
-                        yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
-                    }
-                    case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
-                    case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error(), playback);
-                });
+        Suite suite = switch (result) {
+            case Result.Complete complete ->
+                new Suite(
+                        result.model(),
+                        complete.work().seconds(),
+                        Stream.concat(
+                                        complete.configurations().stream()
+                                                .map(row -> caseOf(row, result.against(), playback)),
+                                        complete.properties().stream()
+                                                .map(property -> caseOf(property, result.against(), playback)))
+                                .toList(),
+                        complete.warnings().stream().map(Warning::toString).toList());
+            case Result.Stopped stopped -> {
+                Counterexample found = stopped.counterexample();
+                Case only = new Case(
+                        found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), playback));
+                yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
+            }
+            case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
+            case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error(), playback);
+        };
+        Against against = result.against();
+        if (against != null) {
+            List<Case> cases = new ArrayList<>(suite.cases());
+            cases.addFirst(caseOf(against, result, playback));
+            List<String> output = new ArrayList<>(AgainstText.details(against));
+            output.addAll(suite.output());
+            suite = new Suite(suite.name(), suite.seconds(), cases, output);
+        }
+        return new JUnitReport(suite);
     }
 
     /** Returns one file for several models. */
@@ -102,22 +108,40 @@ public final class JUnitReport {
     private static Suite withoutVerdict(Result result, String cause, Supplier<Playback> playback) {
         List<Case> cases = new ArrayList<>();
         cases.add(new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause));
-        Multimaps.asMap(Multimaps.index(VerdictText.counterexamples(result), Counterexample::configuration))
+        Multimaps.asMap(Multimaps.index(Findings.counterexamples(result), Counterexample::configuration))
                 .forEach((name, found) -> cases.add(
                         new Case(name, Mark.FAILURE, Endings.title(found.getFirst()), tell(found, playback))));
         return new Suite(result.model(), 0, cases, List.of());
     }
 
-    private static Case caseOf(ConfigurationResult row, Supplier<Playback> playback) {
-        Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
-        Mark mark = row.counterexamples().isEmpty() ? unlessFailed : Mark.FAILURE;
-        return new Case(row.name(), mark, VerdictText.of(row), tell(row.counterexamples(), playback));
+    private static Case caseOf(Against against, Result result, Supplier<Playback> playback) {
+        String detail = String.join("\n", AgainstText.details(against)) + "\n\n"
+                + tell(AgainstText.newAmong(against, Findings.counterexamples(result)), playback);
+        return new Case(
+                "new findings",
+                against.fresh().isEmpty() ? Mark.PASSED : Mark.FAILURE,
+                AgainstText.verdict(against),
+                detail);
     }
 
-    private static Case caseOf(PropertyResult property, Supplier<Playback> playback) {
+    private static Case caseOf(ConfigurationResult row, @Nullable Against against, Supplier<Playback> playback) {
+        Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
+        Mark mark = row.counterexamples().isEmpty() ? unlessFailed : Mark.FAILURE;
+        return new Case(
+                row.name(),
+                mark,
+                AgainstText.age(against, row.counterexamples().stream().map(Findings::name)) + VerdictText.of(row),
+                tell(row.counterexamples(), playback));
+    }
+
+    private static Case caseOf(PropertyResult property, @Nullable Against against, Supplier<Playback> playback) {
         Mark mark = property.holds() ? Mark.PASSED : Mark.FAILURE;
         String detail = tell(Stream.ofNullable(property.counterexample()).toList(), playback);
-        return new Case("property " + property.name(), mark, VerdictText.of(property), detail);
+        return new Case(
+                "property " + property.name(),
+                mark,
+                AgainstText.age(against, Stream.of(property.name())) + VerdictText.of(property),
+                detail);
     }
 
     private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
@@ -142,9 +166,9 @@ public final class JUnitReport {
             }
             xml.writeEndElement();
         }
-        if (!suite.warnings().isEmpty()) {
+        if (!suite.output().isEmpty()) {
             xml.writeStartElement("system-out");
-            xml.writeCharacters(Printable.lines(String.join("\n", suite.warnings())));
+            xml.writeCharacters(Printable.lines(String.join("\n", suite.output())));
             xml.writeEndElement();
         }
         xml.writeEndElement();

@@ -1,16 +1,23 @@
 package org.reachline.report;
 
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.transport.Peer;
 
 /** A cluster's nodes, queue and newest jobs, for a person. */
 public final class StatusReport {
+    private static final DateTimeFormatter DATE =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm").withZone(ZoneId.systemDefault());
+
     private StatusReport() {}
 
     public static String of(ClusterStatus status, List<JobSummary> jobs) {
@@ -59,23 +66,38 @@ public final class StatusReport {
     }
 
     private static List<String> jobs(List<JobSummary> jobs) {
-        TextTable table = new TextTable("Job", "Model", "Owner", "Status", ">States");
+        TextTable table = new TextTable("Job", "Model", "Owner", "Submitted", "Status", ">States");
         for (JobSummary job : jobs) {
-            long failing = job.verdicts().stream()
-                    .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
-                    .count();
+
             BigInteger states = job.verdicts().stream()
                     .map(JobSummary.Verdict::states)
                     .reduce(BigInteger::add)
                     .orElse(BigInteger.valueOf(job.progress().states()));
-            String verdict = failing == 0 ? ", ok" : ", FINDINGS in " + Words.count(failing, "configuration");
+
             table.add(
                     job.job(),
                     job.model(),
                     job.owner(),
-                    job.status().word() + (job.verdicts().isEmpty() ? "" : verdict),
+                    DATE.format(Instant.ofEpochMilli(job.submittedMillis())),
+                    job.status().word() + verdict(job),
                     Words.number(states));
         }
         return table.lines();
+    }
+
+    private static String verdict(JobSummary job) {
+        if (job.against() != null) {
+            return ", " + AgainstText.verdict(job.against());
+        }
+        long failing = job.verdicts().stream()
+                .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
+                .count();
+        if (failing > 0) {
+            return ", FINDINGS in " + Words.count(failing, "configuration");
+        }
+        if (!job.findings().isEmpty()) {
+            return ", FINDINGS: " + Words.some(job.findings());
+        }
+        return job.status() == Status.COMPLETE ? ", ok" : "";
     }
 }

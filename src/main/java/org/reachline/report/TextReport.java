@@ -6,8 +6,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
 import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -23,13 +27,17 @@ public final class TextReport {
     private final List<String> lines = new ArrayList<>();
     private final Supplier<Playback> playback;
 
-    private TextReport(Supplier<Model> model) {
+    private final @Nullable Against against;
+
+    private TextReport(Supplier<Model> model, @Nullable Against against) {
+        this.against = against;
         playback = Suppliers.memoize(() -> new Playback(model.get()));
     }
 
     /** The model is asked for only if there is a counterexample to tell. */
     public static String of(Result result, Supplier<Model> model) {
-        TextReport report = new TextReport(model);
+        TextReport report = new TextReport(model, result.against());
+        report.addComparison(result.model());
         switch (result) {
             case Result.Complete complete -> report.addComplete(complete);
             case Result.Stopped stopped -> {
@@ -57,8 +65,15 @@ public final class TextReport {
         return Printable.line(prefix) + Printable.lines(result.error());
     }
 
+    private void addComparison(String model) {
+        if (against != null) {
+            lines.add(model + ": " + AgainstText.verdict(against));
+            AgainstText.details(against).forEach(line -> lines.add("  " + line));
+        }
+    }
+
     private void addComplete(Result.Complete result) {
-        lines.add(result.model() + ": " + VerdictText.of(result));
+        lines.add((against == null ? result.model() + ": " : "  In all: ") + VerdictText.of(result));
         String edges = result.edges() == null ? "" : ", " + Words.count(result.edges(), "edge");
         lines.add("  " + Words.count(result.states(), "state") + edges + ", " + work(result.work()));
         lines.add("");
@@ -68,20 +83,20 @@ public final class TextReport {
                     row.name(),
                     Words.number(row.states()),
                     row.edges() == null ? "-" : Words.number(row.edges()),
-                    VerdictText.of(row),
+                    AgainstText.age(against, row.counterexamples().stream().map(Findings::name)) + VerdictText.of(row),
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
         for (PropertyResult property : result.failedProperties()) {
             lines.add("");
-            lines.add("  " + VerdictText.of(property));
+            lines.add("  " + AgainstText.age(against, Stream.of(property.name())) + VerdictText.of(property));
         }
         addCounterexamples(result.counterexamples());
         addWarnings(result.warnings());
     }
 
     private void addCounterexamples(List<Counterexample> counterexamples) {
-        CounterexampleText.tell(counterexamples, TOLD_COUNTEREXAMPLES, playback)
+        CounterexampleText.tell(AgainstText.newAmong(against, counterexamples), TOLD_COUNTEREXAMPLES, playback)
                 .forEach(line -> lines.add(line.isEmpty() ? line : "  " + line));
     }
 
@@ -121,7 +136,7 @@ public final class TextReport {
             parts.add("built " + Words.count(reuse.rebuilt().size(), "module space"));
         }
         if (!reuse.changed().isEmpty()) {
-            parts.add("new or changed: " + Words.some(reuse.changed()));
+            parts.add("not checked before: " + Words.some(reuse.changed()));
         }
         return parts.isEmpty() ? "" : " (" + String.join("; ", parts) + ")";
     }

@@ -6,18 +6,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.reachline.check.Counterexample;
+import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
+import org.reachline.model.State;
 
 /**
  * A counterexample sorted by module, for the web page to step through.
  *
  * @param moments starts with the initial state
  * @param ending says what is wrong with the last state
+ * @param suspects the modules that the finding concerns, the likeliest cause first
  */
-public record Timeline(String title, List<Moment> moments, List<String> ending) {
+public record Timeline(String title, List<Moment> moments, List<String> ending, List<Suspect> suspects) {
     /** One step, with what it did to each module that it touched. */
-    public record Moment(long time, String configuration, String action, Map<String, Activity> modules) {}
+    public record Moment(
+            long time, String configuration, String action, boolean switched, Map<String, Activity> modules) {}
 
     /** The transitions that a module fired, and the new tokens of its places that changed, by their local names. */
     public record Activity(List<String> fired, Map<String, Integer> tokens) {}
@@ -29,7 +33,23 @@ public record Timeline(String title, List<Moment> moments, List<String> ending) 
         return new Timeline(
                 CounterexampleText.heading(counterexample),
                 moments,
-                Endings.explain(model, counterexample, end.state()));
+                Endings.explain(model, counterexample, end.state()),
+                counterexample.traceLeftOut() == null ? suspects(model, counterexample, end.state()) : List.of());
+    }
+
+    private static List<Suspect> suspects(Model model, Counterexample counterexample, State end) {
+        if (counterexample.kind() == Counterexample.Kind.DEADLOCK) {
+            return Endings.suspectsAtDeadlock(model, end);
+        }
+        Configuration last = model.configurations().get(end.configuration());
+        Owners owners = new Owners(model);
+        return last.invariants().stream()
+                .filter(invariant -> invariant.name().equals(counterexample.invariant()))
+                .flatMap(invariant -> invariant.formula().places())
+                .map(place -> new Suspect(
+                        owners.split(last.places().get(place).name()).module(), List.of()))
+                .distinct()
+                .toList();
     }
 
     private static Moment moment(Model model, Owners owners, Step step) {
@@ -49,6 +69,7 @@ public record Timeline(String title, List<Moment> moments, List<String> ending) 
                 step.time(),
                 model.configurations().get(step.after().configuration()).name(),
                 step.action(),
+                step.entry() != null && step.entry().fire() == null,
                 modules);
     }
 

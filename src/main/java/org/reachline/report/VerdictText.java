@@ -3,23 +3,12 @@ package org.reachline.report;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.check.ConfigurationResult;
-import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 
 /** Puts what was found into a few words. */
 public final class VerdictText {
     private VerdictText() {}
-
-    /** Returns all counterexamples of a result, whatever its status. */
-    public static List<Counterexample> counterexamples(Result result) {
-        return switch (result) {
-            case Result.Complete complete -> complete.counterexamples();
-            case Result.Stopped stopped -> List.of(stopped.counterexample());
-            case Result.Unanswered unanswered -> unanswered.counterexamples();
-            case Result.Pending _ -> List.of();
-        };
-    }
 
     /** Whether a result is complete, and nothing was found. */
     public static boolean isClean(Result result) {

@@ -18,17 +18,7 @@ record Obstacles(Configuration configuration, State state) {
      * has.
      */
     List<String> of(Instance instance) {
-        List<Transition> all = instance.transitions().stream()
-                .map(configuration.transitions()::get)
-                .toList();
-        List<Transition> nearest = all.stream()
-                .filter(transition -> transition.takes().stream().allMatch(this::hasTokens))
-                .toList();
-        if (nearest.isEmpty()) {
-            nearest = all.stream()
-                    .filter(transition -> transition.takes().stream().anyMatch(take -> tokens(take) > 0))
-                    .toList();
-        }
+        List<Transition> nearest = nearest(instance);
         if (nearest.isEmpty()) {
             List<String> marked = instance.places().stream()
                     .filter(place -> state.marking()[place] > 0)
@@ -43,6 +33,36 @@ record Obstacles(Configuration configuration, State state) {
             reasons.add("and " + (nearest.size() - MOST_ITEMS) + " more transitions");
         }
         return reasons;
+    }
+
+    /** Whether an instance holds tokens that nothing the other instances do could move. */
+    boolean isDeadEnd(Instance instance) {
+        return instance.places().stream().anyMatch(place -> state.marking()[place] > 0)
+                && nearest(instance).stream().allMatch(this::isHopeless);
+    }
+
+    private boolean isHopeless(Transition transition) {
+        boolean unreachableEvent = transition.needsAllTriggers()
+                ? transition.triggers().stream().anyMatch(List::isEmpty)
+                : !transition.spontaneous() && transition.triggers().stream().allMatch(List::isEmpty);
+        return unreachableEvent
+                || transition.takes().stream().anyMatch(take -> state.clocks()[take.place()] > take.latest())
+                || transition.tests().stream()
+                        .anyMatch(test -> test.place() == Transition.Test.NO_PLACE && !test.holds(state.marking()));
+    }
+
+    private List<Transition> nearest(Instance instance) {
+        List<Transition> all = instance.transitions().stream()
+                .map(configuration.transitions()::get)
+                .toList();
+        List<Transition> ready = all.stream()
+                .filter(transition -> transition.takes().stream().allMatch(this::hasTokens))
+                .toList();
+        return ready.isEmpty()
+                ? all.stream()
+                        .filter(transition -> transition.takes().stream().anyMatch(take -> tokens(take) > 0))
+                        .toList()
+                : ready;
     }
 
     private String explain(Transition transition) {

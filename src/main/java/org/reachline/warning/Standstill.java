@@ -8,7 +8,17 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 
 /** Why one basic instance cannot move: a sentence for each of its transitions that comes nearest to firing. */
-public record Standstill(String instance, List<String> reasons) {
+public record Standstill(String instance, List<String> reasons, Role role) {
+    /** An instance's part in a deadlock, from the likeliest cause to the least likely. */
+    public enum Role {
+        /** Nothing that the others do could move it. */
+        DEAD_END,
+        /** It waits in the middle of its work. */
+        UNDER_WAY,
+        /** It waits with the marking that it starts with. */
+        AT_REST
+    }
+
     /** Explains a state in which no step is possible. Instances without transitions are left out. */
     public static List<Standstill> at(Model model, State state) {
         Configuration configuration = model.configurations().get(state.configuration());
@@ -17,8 +27,20 @@ public record Standstill(String instance, List<String> reasons) {
                 .flatMap(Standstill::withDescendants)
                 .filter(instance -> !instance.transitions().isEmpty())
                 .map(instance -> new Standstill(
-                        instance.path().isEmpty() ? instance.module() : instance.path(), obstacles.of(instance)))
+                        instance.path().isEmpty() ? instance.module() : instance.path(),
+                        obstacles.of(instance),
+                        role(instance, obstacles)))
                 .toList();
+    }
+
+    private static Role role(Instance instance, Obstacles obstacles) {
+        if (obstacles.isDeadEnd(instance)) {
+            return Role.DEAD_END;
+        }
+        boolean moved = instance.places().stream()
+                .anyMatch(place -> obstacles.state().marking()[place]
+                        != obstacles.configuration().places().get(place).tokens());
+        return moved ? Role.UNDER_WAY : Role.AT_REST;
     }
 
     private static Stream<Instance> withDescendants(Instance instance) {

@@ -10,15 +10,16 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
 import org.reachline.cluster.JobService;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
 import org.reachline.report.Timeline;
-import org.reachline.report.VerdictText;
 
 /** Maps each request of the API to the job service. Thread-safe. */
 final class ApiRoutes {
@@ -48,7 +49,7 @@ final class ApiRoutes {
         routes.get(JOB, taking(List.of("wait"), this::result));
         routes.post(JOB + "/cancel", taking(List.of(), this::cancel));
         routes.get(JOB + "/sources", taking(List.of(), (context, _) -> Replies.send(context, sources(context))));
-        routes.get(JOB + "/timeline", taking(List.of("counterexample"), this::timeline));
+        routes.get(JOB + "/timeline", taking(List.of("counterexample", "finding"), this::timeline));
         routes.get(
                 ROOT + "/status",
                 taking(
@@ -91,17 +92,20 @@ final class ApiRoutes {
     }
 
     private void timeline(Context context, QueryParameters parameters) {
+        Optional<String> finding = parameters.text("finding");
         int index = parameters.number("counterexample", 0, Integer.MAX_VALUE);
         if (!Uninterruptibles.tryAcquireUninterruptibly(timelines, LONGEST_WAIT_FOR_TIMELINE)) {
             throw new UnavailableException("this node is busy with other timelines");
         }
         try {
-            List<Counterexample> found = VerdictText.counterexamples(
-                    jobs.result(job(context), Duration.ZERO).join());
-            if (index >= found.size()) {
-                throw new NotFoundResponse("the job has no such counterexample");
-            }
-            Replies.send(context, Timeline.of(ModelReader.read(sources(context)), found.get(index)));
+            Counterexample found = Findings.counterexamples(
+                            jobs.result(job(context), Duration.ZERO).join())
+                    .stream()
+                    .filter(one -> finding.map(Findings.name(one)::equals).orElse(true))
+                    .skip(index)
+                    .findFirst()
+                    .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
+            Replies.send(context, Timeline.of(ModelReader.read(sources(context)), found));
         } finally {
             timelines.release();
         }

@@ -28,6 +28,21 @@ public final class ApiServer implements AutoCloseable {
     private static final int SERVER_THREADS = 4;
     private static final int ACCEPT_QUEUE = 512;
 
+    private static final List<String> SCRIPTS = List.of(
+            "address",
+            "api",
+            "counterexamples",
+            "dom",
+            "filters",
+            "job",
+            "lanes",
+            "main",
+            "matrix",
+            "night",
+            "nodes",
+            "timeline",
+            "verdicts");
+
     private final Javalin server;
 
     public ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen) throws IOException {
@@ -96,8 +111,8 @@ public final class ApiServer implements AutoCloseable {
     private static void addPage(RoutesConfig routes) {
         addFile(routes, "/", "index.html", "text/html");
         addFile(routes, "/style.css", "style.css", "text/css");
-        for (String script : List.of("main.js", "api.js", "dom.js", "night.js", "nodes.js", "job.js", "timeline.js")) {
-            addFile(routes, "/" + script, script, "text/javascript");
+        for (String script : SCRIPTS) {
+            addFile(routes, "/" + script + ".js", script + ".js", "text/javascript");
         }
     }
 

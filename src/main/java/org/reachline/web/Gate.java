@@ -16,10 +16,12 @@ import org.reachline.transport.Credentials;
  * Admits only requests that carry the cluster's secret, over TLS unless they come from loopback.
  *
  * <p>A browser gives the secret as a password, and then adds it even to requests that other sites cause. So a password
- * only reads; a change needs the secret as a bearer token.
+ * only reads, or cancels together with a header that a browser lets only this server's own page send.
  */
 final class Gate implements Handler {
     static final String BEARER = "Bearer ";
+
+    private static final String PAGE_HEADER = "X-Reachline-Page";
 
     private final Credentials credentials;
 
@@ -43,6 +45,15 @@ final class Gate implements Handler {
         }
     }
 
+    private static boolean takesPassword(Context context) {
+        return context.method().equals(HandlerType.GET)
+                || (context.method().equals(HandlerType.POST)
+                        && context.path().endsWith("/cancel")
+                        && context.header(PAGE_HEADER) != null
+                        && Objects.requireNonNullElse(context.header("Sec-Fetch-Site"), "same-origin")
+                                .equals("same-origin"));
+    }
+
     private static String presentedSecret(Context context) {
         String authorization = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
         if (authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
@@ -50,7 +61,7 @@ final class Gate implements Handler {
         }
         try {
             BasicAuthCredentials login = context.basicAuthCredentials();
-            return login != null && context.method().equals(HandlerType.GET) ? login.getPassword() : "";
+            return login != null && takesPassword(context) ? login.getPassword() : "";
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
             return ""; // it is not the Base64 of "user:password"
         }

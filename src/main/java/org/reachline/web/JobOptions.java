@@ -19,8 +19,9 @@ public record JobOptions(
         @Nullable Integer spread,
         @Nullable Long maxStates,
         @Nullable Boolean failFast,
-        @Nullable Double checkpointSeconds) {
-    static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null);
+        @Nullable Double checkpointSeconds,
+        @Nullable Double timeLimitSeconds) {
+    static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null, null);
 
     static JobOptions of(CheckOptions options) {
         return new JobOptions(
@@ -29,7 +30,8 @@ public record JobOptions(
                 options.spread() == 0 ? null : options.spread(),
                 options.maxStates(),
                 options.failFast(),
-                options.checkpointMillis() / 1000.0);
+                options.checkpointMillis() / 1000.0,
+                options.timeLimitMillis() == 0 ? null : options.timeLimitMillis() / 1000.0);
     }
 
     /** Throws {@link IllegalArgumentException} if a value is out of range, or two contradict each other. */
@@ -38,6 +40,7 @@ public record JobOptions(
         checkArgument(maxStates == null || maxStates > 0, "the state limit must be at least 1");
         checkArgument(
                 checkpointSeconds == null || checkpointSeconds > 0, "the time between checkpoints must be above 0");
+        checkArgument(timeLimitSeconds == null || timeLimitSeconds > 0, "the time limit must be above 0");
         CheckOptions defaults = CheckOptions.DEFAULT;
         CheckOptions options = new CheckOptions(
                 Objects.requireNonNullElse(reuse, defaults.reuse()),
@@ -45,14 +48,17 @@ public record JobOptions(
                 Objects.requireNonNullElse(spread, defaults.spread()),
                 Objects.requireNonNullElse(maxStates, defaults.maxStates()),
                 Objects.requireNonNullElse(failFast, defaults.failFast()),
-                checkpointSeconds == null
-                        ? defaults.checkpointMillis()
-                        : Math.clamp(Math.round(checkpointSeconds * 1000), 1, Integer.MAX_VALUE));
+                checkpointSeconds == null ? defaults.checkpointMillis() : millis(checkpointSeconds),
+                timeLimitSeconds == null ? 0 : millis(timeLimitSeconds));
         if (options.method() == CheckOptions.Method.COMPOSE) {
             checkArgument(options.reuse(), "the method compose needs reuse");
             checkArgument(options.spread() == 0, "the method compose cannot be spread");
         }
         return options;
+    }
+
+    private static long millis(double seconds) {
+        return Math.clamp(Math.round(seconds * 1000), 1, Integer.MAX_VALUE);
     }
 
     private static CheckOptions.Method method(String word) {

@@ -1,36 +1,35 @@
-// Reads the API, and names the verdicts in its answers.
+// Calls the API.
 
-export async function get(path) {
+const TIMEOUT_MILLIS = 60000;
+
+// A failure that no later try can change.
+export class PermanentError extends Error {}
+
+export function get(path, parameters = {}) {
+  const given = Object.entries(parameters).filter(([, value]) => value);
+  return request(`${path}?${new URLSearchParams(given)}`, {});
+}
+
+export function jobPath(job) {
+  return `jobs/${encodeURIComponent(job)}`;
+}
+
+// No other site can send this header, so the server takes the browser's password with it.
+export function cancel(job) {
+  return request(`${jobPath(job)}/cancel`, { method: "POST", headers: { "X-Reachline-Page": "1" } });
+}
+
+async function request(path, options) {
   // A relative address would inherit a password typed into the address bar, which fetch refuses.
-  const response = await fetch(`${location.origin}/api/v1/${path}`, { signal: AbortSignal.timeout(15000) });
-  const body = JSON.parse(await response.text(), keepLargeCountsExact);
-  if (!response.ok) throw new Error(body.error);
-  return body;
+  const url = `${location.origin}/api/v1/${path}`;
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
+  const text = await response.text();
+  if (response.ok) return JSON.parse(text, keepLargeCountsExact);
+  const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
+  const cause = isJson ? JSON.parse(text).error : `HTTP status ${response.status}`;
+  throw response.status < 500 && response.status !== 429 ? new PermanentError(cause) : new Error(cause);
 }
 
 function keepLargeCountsExact(_key, value, context) {
   return value > Number.MAX_SAFE_INTEGER && /^\d+$/.test(context?.source) ? BigInt(context.source) : value;
-}
-
-export function isPending(job) {
-  return job.status === "queued" || job.status === "running";
-}
-
-export const VERDICTS = {
-  ok: { sign: "✓", words: "ok" },
-  deadlock: { sign: "D", words: "deadlock" },
-  violated: { sign: "I", words: "invariant violated" },
-  unentered: { sign: "·", words: "never entered" },
-};
-
-export function verdictOf(configuration) {
-  if (configuration.deadlock) return "deadlock";
-  if (configuration.violated.length > 0) return "violated";
-  return configuration.states > 0 ? "ok" : "unentered";
-}
-
-export function describeVerdict(configuration) {
-  const findings = configuration.violated.map((name) => `violates ${name}`);
-  if (configuration.deadlock) findings.unshift("deadlock");
-  return findings.join(", ") || VERDICTS[verdictOf(configuration)].words;
 }

@@ -6,22 +6,50 @@ export function element(tag, properties = {}, ...children) {
   return node;
 }
 
+// Replaces a container's content if it has changed, and gives the keyboard focus back to the same link or button.
+export function redraw(container, ...children) {
+  const fresh = element("div", {}, ...children);
+  const old = container.childNodes;
+  if (old.length === fresh.childNodes.length && [...old].every((node, at) => node.isEqualNode(fresh.childNodes[at])))
+    return;
+  const focused = container.contains(document.activeElement) ? document.activeElement : null;
+  const twins = () =>
+    [...container.querySelectorAll(focused.tagName)].filter(
+      (node) => node.id === focused.id && node.href === focused.href,
+    );
+  const position = focused && twins().indexOf(focused);
+  container.replaceChildren(...fresh.childNodes);
+  if (focused) (twins()[position] ?? twins()[0])?.focus({ preventScroll: true });
+}
+
 export function table(className, headings, rows) {
-  const head = element(
-    "tr",
-    {},
-    headings.map((heading) => element("th", { scope: "col" }, heading)),
-  );
+  const head = headings.map((heading) => element("th", { scope: "col" }, heading));
   const body = rows.map((cells) => element("tr", {}, cells.map(cell)));
-  return element("table", { className }, element("thead", {}, head), element("tbody", {}, body));
+  return element("table", { className }, element("thead", {}, element("tr", {}, head)), element("tbody", {}, body));
 }
 
 function cell(content) {
   return content instanceof HTMLTableCellElement ? content : element("td", {}, content);
 }
 
+export function rowHeading(...content) {
+  return element("th", { scope: "row" }, ...content);
+}
+
+export function list(items) {
+  return element(
+    "ul",
+    {},
+    items.map((item) => element("li", {}, item)),
+  );
+}
+
 export function number(value) {
   return value.toLocaleString("en-US");
+}
+
+export function count(value, noun) {
+  return `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 }
 
 export function numberCell(value) {
@@ -35,4 +63,11 @@ export function tile(value, label, className = "") {
 export function duration(millis) {
   const seconds = Math.max(0, millis) / 1000;
   return seconds < 60 ? `${seconds.toFixed(1)} s` : `${Math.floor(seconds / 60)} min ${Math.floor(seconds % 60)} s`;
+}
+
+const DATES = new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "short" });
+
+// Returns, for example, 2027-01-05 18:00, in the browser's time zone.
+export function date(millis) {
+  return DATES.format(millis);
 }

@@ -1,90 +1,123 @@
-// One revision: its configurations, counterexamples and warnings.
-import { describeVerdict, get, isPending, verdictOf } from "./api.js";
-import { duration, element, number, numberCell, table, tile } from "./dom.js";
-import { timeline } from "./timeline.js";
+// One revision: what is new in it, its counterexamples, its configurations and its warnings.
+import { jobAddress } from "./address.js";
+import { cancel, get, jobPath } from "./api.js";
+import { counterexamples } from "./counterexamples.js";
+import { count, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
+import { findingLinks, isPending, judge } from "./verdicts.js";
 
-export function jobView(root, job, configuration) {
-  const path = `jobs/${encodeURIComponent(job)}`;
-  return async () => {
-    const result = await get(path);
-    const failed = result.properties?.filter((property) => !property.holds) ?? [];
-    const found = [
-      ...(result.configurations?.flatMap((row) => row.counterexamples) ?? result.counterexamples ?? []),
-      ...failed.map((property) => property.counterexample),
-      result.counterexample,
-    ].filter(Boolean);
-    root.replaceChildren(
-      element("h1", {}, result.model),
-      element("p", { className: "quiet" }, `Job ${job}: ${result.status}`),
+const MOST_LINKS = 12;
+
+export function jobView(root, job, choice) {
+  const notice = element("p", { role: "alert" });
+  const stop = element("button", { id: "cancel", onclick: cancelJob }, "Cancel this job");
+
+  async function cancelJob() {
+    if (!confirm("Cancel this job?")) return;
+    await cancel(job).then(
+      () => (notice.textContent = ""),
+      (failure) => (notice.textContent = `Not cancelled: ${failure.message}`),
     );
-    if (result.error) root.append(element("pre", { className: "violated" }, result.error));
-    if (result.progress)
-      root.append(tiles([result.progress.states, "states so far"], [result.progress.frontier, "frontier"]));
-    if (result.configurations) root.append(totals(result));
-    for (const { name, location, message } of failed) {
-      const place = `${location.file}:${location.line}:${location.column}`;
-      root.append(element("p", { className: "violated" }, `${place}: ${name} fails: ${message}`));
-    }
-    if (found.length) root.append(await counterexamples(path, found, configuration));
-    if (result.configurations) root.append(element("h2", {}, "Configurations"), configurations(job, result));
-    if (result.warnings?.length) {
-      root.append(
-        element("h2", {}, "Warnings"),
-        element(
-          "ul",
-          {},
-          result.warnings.map((line) => element("li", {}, line)),
-        ),
-      );
-    }
-    return !isPending(result);
+  }
+
+  const heading = element("div");
+  const pending = element("div", { hidden: true }, stop, notice);
+  const details = element("div");
+  root.append(heading, pending, details);
+
+  return async () => {
+    const result = await get(jobPath(job));
+    redraw(
+      heading,
+      element("h1", {}, element("bdi", {}, result.model)),
+      element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
+      result.error ? element("pre", { className: "violated" }, result.error) : "",
+      result.against ? comparison(job, result.against) : "",
+      result.progress ? progress(result.progress) : "",
+    );
+    pending.hidden = !isPending(result);
+    if (isPending(result)) return false;
+    details.replaceChildren(
+      counterexamples(job, result, choice),
+      ...section("Properties", result.properties, () => properties(job, result)),
+      ...section("Configurations", result.configurations, () => configurations(job, result)),
+      ...section("Warnings", result.warnings, () => list(result.warnings.map(warning))),
+    );
+    return true;
   };
 }
 
-function tiles(...counts) {
-  return element(
-    "div",
-    { className: "tiles" },
-    counts.filter(([value]) => value !== null).map(([value, label]) => tile(number(value), label)),
-  );
+function section(title, items, content) {
+  return items?.length ? [element("h2", {}, title), element("div", { className: "scroll" }, content())] : [];
 }
 
 function totals({ states, edges, work }) {
-  const row = tiles([states, "states"], [edges, "edges"], [work.configurations_reused, "configurations reused"]);
-  row.append(tile(duration(work.seconds * 1000), "taken"));
-  return row;
+  if (states === undefined) return "";
+  const counts = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])];
+  return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
 }
 
-async function counterexamples(path, found, configuration) {
-  const stage = element("div");
-  const options = found.map((one) => new Option(`${one.configuration}: ${one.invariant ?? one.property ?? "deadlock"}`));
-  const choice = element("select", { ariaLabel: "Counterexample" }, options);
-  const load = async () => {
-    const index = choice.selectedIndex;
-    const story = await get(`${path}/timeline?counterexample=${index}`);
-    if (index === choice.selectedIndex) stage.replaceChildren(timeline(story));
-  };
-  choice.selectedIndex = Math.max(
-    0,
-    found.findIndex((one) => one.configuration === configuration),
+function progress({ states, frontier }) {
+  return element(
+    "div",
+    { className: "tiles" },
+    tile(number(states), "states so far"),
+    tile(number(frontier), "frontier"),
   );
-  choice.onchange = () => load().catch((failure) => stage.replaceChildren(failure.message));
-  await load();
-  return element("section", {}, element("h2", {}, "Counterexample ", choice), stage);
+}
+
+function comparison(job, against) {
+  const entries = [
+    ["New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : "nothing"],
+    ["Edited", list(against.edits.length ? against.edits : ["nothing that changes the meaning"])],
+    ["Fixed", against.fixed.join(", ")],
+    ["Known", against.known.length ? `${number(against.known.length)} that the old model has too` : ""],
+    ["Old model", against.error],
+  ];
+  return element(
+    "dl",
+    { id: "against" },
+    entries
+      .filter(([, value]) => value)
+      .flatMap(([term, value]) => [element("dt", {}, term), element("dd", {}, value)]),
+  );
+}
+
+function warning({ location: { file, line, column }, message }) {
+  return [element("span", { className: "quiet" }, line ? `${file}:${line}:${column}: ` : `${file}: `), message];
+}
+
+function verdictBadge(job, { kind, words, finding }) {
+  const className = `badge ${kind}`;
+  return finding
+    ? element("a", { className, href: jobAddress(job, { finding }) }, words)
+    : element("span", { className }, words);
+}
+
+function properties(job, result) {
+  const rows = result.properties.map(({ name, holds, value, location, message }) => {
+    const known = result.against?.known.includes(name);
+    const failure = {
+      kind: known ? "known" : "deadlock",
+      words: known ? "known: does not hold" : "does not hold",
+      finding: name,
+    };
+    const verdict = holds ? { kind: "ok", words: "holds" } : failure;
+    return [
+      rowHeading(name),
+      verdictBadge(job, verdict),
+      message ? warning({ location, message }) : value === undefined || value === null ? "" : number(value),
+    ];
+  });
+  return table("properties", ["Property", "Verdict", ""], rows);
 }
 
 function configurations(job, result) {
-  const rows = result.configurations.map((row) => {
-    const badge = { className: `badge ${verdictOf(row)}` };
-    const href = `#/jobs/${encodeURIComponent(job)}/${encodeURIComponent(row.name)}`;
-    const verdict = row.counterexamples.length ? element("a", { ...badge, href }) : element("span", badge);
-    verdict.append(describeVerdict(row));
-    const answer = { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source;
-    return [row.name, numberCell(row.states), numberCell(row.edges), verdict, answer, row.reuse.changed.join(", ")];
-  });
-  return table(
-    "configurations",
-    ["Configuration", "States", "Edges", "Verdict", "Answer", "New or changed modules"],
-    rows,
-  );
+  const rows = result.configurations.map((row) => [
+    rowHeading(row.name),
+    verdictBadge(job, judge(row, result.against)),
+    numberCell(row.states),
+    numberCell(row.edges),
+    { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source,
+  ]);
+  return table("configurations", ["Configuration", "Verdict", "States", "Edges", "Answer"], rows);
 }

@@ -1,5 +1,8 @@
 // Shows the view that the address names, and keeps it current.
 // A view fills a root element, and returns a function that refreshes it and says whether it is now final.
+import { currentAddress } from "./address.js";
+import { PermanentError } from "./api.js";
+import { element } from "./dom.js";
 import { jobView } from "./job.js";
 import { nightView } from "./night.js";
 import { nodesView } from "./nodes.js";
@@ -7,21 +10,40 @@ import { nodesView } from "./nodes.js";
 const REFRESH_MILLIS = 2000;
 const problem = document.getElementById("problem");
 
+function open(root) {
+  const { segments, parameters } = currentAddress();
+  const [page, job, configuration] = segments;
+  if (!page) return nightView(root, parameters);
+  if (page === "nodes" && !job) return nodesView(root);
+  if (page === "jobs" && job && segments.length <= 3) return jobView(root, job, { configuration, ...parameters });
+  throw new PermanentError("There is no such page.");
+}
+
 async function show() {
-  const [, page, job, configuration] = location.hash.split("/").map(decodeURIComponent);
-  const root = document.createElement("main");
+  const root = element("main");
   document.querySelector("main").replaceWith(root);
-  const refresh =
-    page === "jobs" ? jobView(root, job, configuration) : page === "nodes" ? nodesView(root) : nightView(root);
-  for (let final = false; root.isConnected && !final; ) {
+  problem.textContent = "";
+  for (let refresh, final = false; root.isConnected && !final; ) {
+    let trouble = "";
     try {
+      refresh ??= open(root);
       final = !document.hidden && (await refresh());
-      problem.textContent = "";
     } catch (failure) {
-      problem.textContent = `Not up to date: ${failure.message}`;
+      final = failure instanceof PermanentError || failure instanceof URIError;
+      if (final) root.replaceChildren(...nothingHere(failure));
+      else trouble = `Not up to date: ${failure.message}`;
     }
+    if (root.isConnected) problem.textContent = trouble;
     await new Promise((resume) => setTimeout(resume, REFRESH_MILLIS));
   }
+}
+
+function nothingHere(failure) {
+  return [
+    element("h1", {}, "Nothing to show"),
+    element("p", { id: "missing" }, failure instanceof URIError ? "The address is malformed." : failure.message),
+    element("a", { href: "#/" }, "All revisions"),
+  ];
 }
 
 addEventListener("hashchange", show);

@@ -1,119 +1,108 @@
-// The night at a glance: how far it has come, and every revision's verdict in every configuration.
-import { describeVerdict, get, isPending, VERDICTS, verdictOf } from "./api.js";
-import { duration, element, number, numberCell, table, tile } from "./dom.js";
+// The night at a glance: how far it has come, who broke what, and every revision's verdicts.
+import { address, jobAddress, remember } from "./address.js";
+import { get } from "./api.js";
+import { element, number, redraw, rowHeading, table, tile } from "./dom.js";
+import { filterControls, hasOwnFinding, lacksVerdict, matches, ownFindings, query } from "./filters.js";
+import { legend, matrix, revisionLink } from "./matrix.js";
+import { findingLinks, isPending } from "./verdicts.js";
 
-const MOST_JOBS = 1000;
-const MOST_COLUMNS = 120;
+const PAGE_JOBS = 1000;
+const MOST_NEWS = 15;
+const MOST_LINKS = 3;
 
-export function nightView(root) {
+export function nightView(root, filters) {
   const summary = element("section");
-  const matrix = element("div");
-  const search = element("input", { type: "search", placeholder: "Filter by model or owner", oninput: drawMatrix });
-  const findingsOnly = element("input", { type: "checkbox", onchange: drawMatrix });
-  const legend = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
-    element("span", {}, element("span", { className: `mark ${kind}` }, sign), words),
-  );
-  root.append(
-    summary,
-    element(
-      "div",
-      { className: "controls" },
-      search,
-      element("label", {}, findingsOnly, "Only what needs attention"),
-      legend,
-    ),
-    matrix,
-  );
-  let jobs = [];
-  let drawn = "";
-  let previous = null;
+  const news = element("section", { className: "scroll" });
+  const grid = element("div", { className: "scroll tall" });
+  const pages = element("p", { className: "controls" });
+  const owners = element("datalist", { id: "owners" });
+  const knownOwners = new Set();
+  const controls = filterControls(filters, owners, (name, value) => {
+    filters = { ...filters, [name]: value, after: "" };
+    remember(address("", filters));
+    // The next refresh repeats the request, and reports it if it fails.
+    refresh().catch(() => {});
+  });
+  root.append(controls, summary, news, element("h2", {}, "All verdicts"), legend(), grid, pages);
 
-  function drawMatrix() {
-    const wanted = jobs
-      .filter((job) => `${job.model} ${job.owner}`.toLowerCase().includes(search.value.toLowerCase()))
-      .filter((job) => !findingsOnly.checked || hasFinding(job) || lacksVerdict(job));
-    const empty = jobs.length ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
-    matrix.replaceChildren(wanted.length ? verdictTable(wanted) : element("p", {}, empty));
+  async function refresh() {
+    const asked = filters;
+    const [listed, status] = await Promise.all([get("jobs", { ...query(asked), limit: PAGE_JOBS }), get("status")]);
+    if (asked !== filters) return;
+    const jobs = listed.jobs.filter((job) => matches(job, filters));
+    const filtered = Object.values(filters).some(Boolean);
+    for (const job of listed.jobs) knownOwners.add(job.owner);
+    redraw(
+      owners,
+      [...knownOwners].sort().map((owner) => new Option(owner)),
+    );
+    redraw(summary, progress(jobs, status));
+    redraw(news, whatBroke(jobs));
+    const empty = filtered ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
+    redraw(grid, jobs.length ? matrix(jobs) : element("p", {}, empty));
+    redraw(
+      pages,
+      filters.after ? element("a", { href: address("", { ...filters, after: "" }) }, "Newest jobs") : "",
+      listed.next === null
+        ? ""
+        : element("a", { id: "older", href: address("", { ...filters, after: listed.next }) }, "Older jobs"),
+    );
   }
-
-  return async () => {
-    const [listed, status] = await Promise.all([get(`jobs?limit=${MOST_JOBS}`), get("status")]);
-    jobs = listed.jobs;
-    const now = { states: status.progress.states, millis: performance.now() };
-    const rate = previous
-      ? Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis))
-      : null;
-    previous = now;
-    summary.replaceChildren(...progress(jobs, status, rate));
-    const state = jobs.map((job) => `${job.job} ${job.status} ${job.progress.states}`).join() || "none";
-    if (state !== drawn) drawMatrix();
-    drawn = state;
-  };
+  return refresh;
 }
 
-function hasFinding(job) {
-  return job.status === "stopped" || job.verdicts.some((verdict) => verdict.deadlock || verdict.violated.length > 0);
-}
-
-function lacksVerdict(job) {
-  return !isPending(job) && job.status !== "complete" && job.status !== "stopped";
-}
-
-function progress(jobs, { backlog, nodes }, rate) {
-  const ended = jobs.filter((job) => !isPending(job));
-  const findings = ended.filter(hasFinding).length;
-  const unanswered = ended.filter(lacksVerdict).length;
+// Every revision is in exactly one tile.
+function progress(jobs, { nodes, lost }) {
+  const pending = jobs.filter(isPending);
+  const running = pending.filter((job) => job.status === "running").length;
+  const unanswered = jobs.filter(lacksVerdict).length;
+  const answered = jobs.filter((job) => !isPending(job) && !lacksVerdict(job));
+  const broken = answered.filter(hasOwnFinding).length;
+  const compared = answered.some((job) => job.against);
+  const done = jobs.length - pending.length;
   return [
-    element("h1", {}, `${number(ended.length)} of ${number(jobs.length)} revisions done`),
-    element("progress", { max: Math.max(1, jobs.length), value: ended.length }),
+    element("h1", {}, `${number(done)} of ${number(jobs.length)} revisions done`),
+    element("progress", { max: Math.max(1, jobs.length), value: done }),
     element(
       "div",
       { className: "tiles" },
-      tile(number(ended.length - findings - unanswered), "ok", "ok"),
-      tile(number(findings), "with findings", findings ? "deadlock" : ""),
+      tile(number(broken), compared ? "with new findings" : "with findings", broken ? "deadlock" : ""),
       tile(number(unanswered), "without a verdict", unanswered ? "violated" : ""),
-      tile(number(backlog.running_jobs), "running"),
-      tile(number(backlog.queued_jobs), "queued"),
-      tile(rate === null ? "–" : number(Math.round(rate)), "states/s"),
-      tile(number(nodes.length), "nodes"),
+      tile(number(answered.length - broken), compared ? "nothing new" : "ok", "ok"),
+      tile(number(running), "running"),
+      tile(number(pending.length - running), "queued"),
+      tile(
+        number(nodes.length),
+        lost.length ? `nodes up, ${number(lost.length)} lost` : "nodes up",
+        lost.length ? "violated" : "",
+      ),
     ),
   ];
 }
 
-function verdictTable(jobs) {
-  const all = [...new Set(jobs.flatMap((job) => job.verdicts.map((verdict) => verdict.name)))];
-  const names = all.slice(0, MOST_COLUMNS);
-  const headings = names.map((name) => element("span", { className: "upright", title: name }, name));
-  if (all.length > names.length)
-    headings.push(element("span", { className: "upright" }, `and ${all.length - names.length} more`));
-  return table(
-    "matrix",
-    ["Revision", "Owner", "Status", "States", "Time", ...headings],
-    jobs.map((job) => row(job, names)),
-  );
-}
-
-function row(job, names) {
-  const address = `#/jobs/${encodeURIComponent(job.job)}`;
-  const verdicts = new Map(job.verdicts.map((verdict) => [verdict.name, verdict]));
-  const states = job.verdicts.reduce((sum, verdict) => sum + BigInt(verdict.states), 0n);
-  const mood = hasFinding(job) ? "deadlock" : lacksVerdict(job) ? "violated" : isPending(job) ? "unentered" : "ok";
-  const word = job.status !== "complete" ? job.status : hasFinding(job) ? "findings" : "ok";
+function whatBroke(jobs) {
+  // Without an old model nearly every revision of a failing plant would be listed.
+  const compared = jobs.some((job) => job.against);
+  const broke = (job) => compared && ownFindings(job).length > 0;
+  const troubled = [
+    ...jobs.filter(broke),
+    ...jobs.filter((job) => !broke(job) && lacksVerdict(job) && job.status !== "cancelled"),
+  ];
+  if (!troubled.length) return [];
+  const rows = troubled
+    .slice(0, MOST_NEWS)
+    .map((job) => [
+      rowHeading(revisionLink(job)),
+      element("bdi", {}, job.owner),
+      broke(job)
+        ? findingLinks(job.job, ownFindings(job), MOST_LINKS)
+        : element("a", { href: jobAddress(job.job) }, `${job.status}: ${job.error ?? ""}`),
+      job.against?.modules.join(", "),
+    ]);
+  const rest = troubled.length - rows.length;
   return [
-    element("a", { href: address, className: "name", title: job.model }, element("bdi", {}, job.model)),
-    job.owner,
-    element("span", { className: `badge ${mood}` }, word),
-    numberCell(isPending(job) ? job.progress.states : states || null),
-    element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
-    ...names.map((name) =>
-      element("td", { className: "verdict" }, verdicts.has(name) ? mark(address, verdicts.get(name)) : ""),
-    ),
+    element("h2", {}, "What broke"),
+    table("news", ["Revision", "Owner", "New findings, or the error", "Edited"], rows),
+    rest ? element("p", {}, `And ${number(rest)} more: choose an owner, or only what needs attention.`) : "",
   ];
-}
-
-function mark(address, verdict) {
-  const kind = verdictOf(verdict);
-  const title = `${verdict.name}: ${describeVerdict(verdict)}, ${number(verdict.states)} states`;
-  const href = `${address}/${encodeURIComponent(verdict.name)}`;
-  return element("a", { className: `mark ${kind}`, href, title, ariaLabel: title }, VERDICTS[kind].sign);
 }

@@ -1,54 +1,66 @@
 // The nodes and their load.
 import { get } from "./api.js";
-import { element, number, table, tile } from "./dom.js";
+import { date, element, number, redraw, rowHeading, table, tile } from "./dom.js";
 
 export function nodesView(root) {
+  const tiles = element("div", { className: "tiles" });
+  const grid = element("div", { className: "scroll" });
+  root.append(element("h1", {}, "Nodes"), tiles, grid);
+  let previous = null;
+
   return async () => {
-    const { leader, catalog, nodes, backlog } = await get("status");
-    const down = catalog.filter((name) => !nodes.some((node) => node.peer.name === name));
+    const { leader, catalog, nodes, lost, backlog, progress } = await get("status");
+    const listedIn = (some) => (name) => some.some((node) => node.peer.name === name);
+    const down = catalog.filter((name) => !listedIn(nodes)(name));
     const total = (field) => number(nodes.reduce((sum, node) => sum + node[field], 0));
     const role = (name) => (name === leader ? "leader" : catalog.includes(name) ? "catalog" : "");
-    root.replaceChildren(
-      element("h1", {}, "Nodes"),
-      element(
-        "div",
-        { className: "tiles" },
-        tile(number(nodes.length), "nodes up"),
-        tile(
-          `${catalog.length - down.length} of ${catalog.length}`,
-          "catalog members up",
-          down.length ? "deadlock" : "ok",
-        ),
-        tile(`${total("busy_threads")} of ${total("threads")}`, "threads busy"),
-        tile(number(backlog.running_tasks), "tasks running"),
-        tile(number(backlog.queued_tasks), "tasks queued"),
+    const now = { states: Number(progress.states), millis: performance.now() };
+    const rate = previous && Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis));
+    previous = now;
+    redraw(
+      tiles,
+      tile(number(nodes.length), "nodes up"),
+      lost.length ? tile(number(lost.length), "lost", "deadlock") : "",
+      tile(
+        `${catalog.length - down.length} of ${catalog.length}`,
+        "catalog members up",
+        down.length ? "deadlock" : "ok",
       ),
-      table(
-        "nodes",
-        ["Node", "Machine", "Address", "Role", "Busy threads", "Memory", "Free disk"],
-        [
-          ...down.map((name) => [
-            name,
-            "",
-            "",
-            element("span", { className: "badge deadlock" }, "catalog, down"),
-            "",
-            "",
-            "",
-          ]),
-          ...nodes.map((node) => [
-            node.peer.name,
-            node.peer.machine,
-            `${node.peer.host}:${node.peer.port}`,
-            role(node.peer.name),
-            load(node.busy_threads, node.threads, number),
-            load(node.used_memory_bytes, node.memory_bytes, gibibytes),
-            gibibytes(node.free_disk_bytes),
-          ]),
-        ],
-      ),
+      tile(`${total("busy_threads")} of ${total("threads")}`, "threads busy"),
+      tile(number(backlog.running_tasks), "tasks on those threads"),
+      tile(number(backlog.queued_tasks), "tasks queued"),
+      tile(rate === null ? "–" : number(Math.round(rate)), "states/s"),
+    );
+    const rows = [
+      ...down.filter((name) => !listedIn(lost)(name)).map((name) => [rowHeading(name), alarm("catalog, down"), "", ""]),
+      ...lost.map(({ peer, lost_millis }) => [
+        rowHeading(peer.name),
+        alarm(`${role(peer.name) && "catalog, "}lost ${date(lost_millis)}`),
+        ...place(peer),
+      ]),
+      ...nodes.map((node) => [
+        rowHeading(node.peer.name),
+        role(node.peer.name),
+        ...place(node.peer),
+        node.release,
+        load(node.busy_threads, node.threads, number),
+        load(node.used_memory_bytes, node.memory_bytes, gibibytes),
+        gibibytes(node.free_disk_bytes),
+      ]),
+    ];
+    redraw(
+      grid,
+      table("nodes", ["Node", "Role", "Machine", "Address", "Release", "Busy threads", "Memory", "Free disk"], rows),
     );
   };
+}
+
+function alarm(words) {
+  return element("span", { className: "badge deadlock" }, words);
+}
+
+function place({ machine, host, port }) {
+  return [machine, `${host}:${port}`];
 }
 
 function load(value, max, format) {

@@ -1,104 +1,91 @@
-// Steps through a counterexample: a lane for each module, a column for each step.
-import { element, number, table } from "./dom.js";
+// Steps through a counterexample, with its cause beside the buttons.
+import { element, list, number } from "./dom.js";
+import { lanes } from "./lanes.js";
 
-const COLUMNS = 8;
+const MOST_SUSPECTS = 3;
+const MOST_REASONS = 2;
 
-export function timeline({ title, moments, ending }) {
+export function timeline({ title, moments, ending, suspects }, loop, firstStep, onStep) {
   const last = moments.length - 1;
-  const lanes = laneOrder(moments);
-  const grid = element("div", { className: "scroll" });
+  const grid = element("div", { className: "scroll tall" });
   const caption = element("p", { id: "caption", ariaLive: "polite" });
-  const reasons = element("div", { id: "ending" }, element("h3", {}, "In the last state"));
-  reasons.append(
-    element(
-      "ul",
-      {},
-      ending.map((line) => element("li", {}, line)),
-    ),
-  );
   const slider = element("input", {
     type: "range",
     min: 0,
     max: last,
     ariaLabel: "Step",
-    oninput: () => go(slider.valueAsNumber),
+    oninput: () => draw(slider.valueAsNumber),
+    onchange: () => go(slider.valueAsNumber),
   });
+  const switches = moments.flatMap(({ switched, action, configuration }, step) =>
+    switched ? [new Option(`${number(step)}: ${action} → ${configuration}`, step)] : [],
+  );
+  const jump = element(
+    "select",
+    { id: "switches", ariaLabel: "Jump to a switch", onchange: () => go(Number(jump.value)) },
+    element("option", { value: "", disabled: true }, "Jump to a switch"),
+    switches,
+  );
   const button = (id, label, target) =>
     element("button", { id, onclick: () => go(target(slider.valueAsNumber)) }, label);
 
-  function go(wanted) {
+  function draw(wanted) {
     const current = Math.max(0, Math.min(last, wanted));
-    const { time, configuration, action } = moments[current];
+    const { time, configuration, action, switched } = moments[current];
     slider.value = current;
+    jump.value = switched ? current : "";
     caption.textContent = `Step ${number(current)} of ${number(last)}, time ${number(time)}, in ${configuration}: ${action}`;
-    const first = Math.max(0, Math.min(current - COLUMNS / 2, moments.length - COLUMNS));
-    grid.replaceChildren(columns(moments, lanes, first, current, go));
-    reasons.className = current === last ? "" : "quiet";
+    grid.replaceChildren(lanes(moments, suspects, current, go));
+    // Only once the table is laid out can the current step be brought beside the names.
+    requestAnimationFrame(() => {
+      const edge = grid.querySelector(".current")?.getBoundingClientRect().right ?? 0;
+      grid.scrollLeft += edge - grid.getBoundingClientRect().left - grid.clientWidth;
+    });
   }
 
-  go(last);
-  const controls = [
+  function go(wanted) {
+    draw(wanted);
+    onStep(slider.valueAsNumber);
+  }
+
+  draw(/^\d+$/.test(firstStep) ? Number(firstStep) : last);
+  const controls = element(
+    "div",
+    { className: "controls" },
     button("first", "First", () => 0),
     button("back", "Back", (step) => step - 1),
     button("next", "Next", (step) => step + 1),
     button("last", "Last", () => last),
-  ];
+    loop === null ? "" : button("loop", "Start of the loop", () => loop),
+    slider,
+    switches.length ? jump : "",
+  );
   return element(
     "div",
-    {},
-    element("h3", {}, title),
-    element("div", { className: "controls" }, controls, slider),
-    caption,
-    grid,
-    reasons,
+    { className: "story" },
+    cause(title, ending, suspects),
+    element("div", {}, controls, caption, grid),
   );
 }
 
-// Modules that never fire go last.
-function laneOrder(moments) {
-  const fires = new Map();
-  for (const moment of moments) {
-    for (const [module, activity] of Object.entries(moment.modules))
-      fires.set(module, fires.get(module) || activity.fired.length > 0);
-  }
-  return [...fires.keys()].sort((a, b) => fires.get(b) - fires.get(a) || a.localeCompare(b, "en", { numeric: true }));
-}
-
-function columns(moments, lanes, first, current, go) {
-  const markings = new Map(lanes.map((module) => [module, new Map()]));
-  const rows = lanes.map((module) => [element("th", { scope: "row" }, module)]);
-  const headings = ["Module"];
-  moments.slice(0, first + COLUMNS).forEach((moment, step) => {
-    const activities = new Map(Object.entries(moment.modules));
-    for (const [module, activity] of activities) apply(activity, markings.get(module));
-    if (step < first) return;
-    const switched = moment.action.startsWith("switch ") ? `${moment.action} → ${moment.configuration}` : "";
-    headings.push([
-      element("small", {}, `step ${number(step)}`),
-      `t = ${number(moment.time)}`,
-      element("small", { className: "fired" }, switched),
-    ]);
-    const place = step === current ? "current" : step > current ? "later" : "";
-    for (const [lane, module] of lanes.entries()) {
-      rows[lane].push(cell(activities.get(module), markings.get(module), place, () => go(step)));
-    }
-  });
-  return table("timeline", headings, rows);
-}
-
-function apply(activity, marking) {
-  for (const [place, tokens] of Object.entries(activity.tokens)) {
-    if (tokens === 0) marking.delete(place);
-    else marking.set(place, tokens);
-  }
-}
-
-function cell(activity, marking, place, onclick) {
-  const tokens = [...marking].map(([name, count]) => (count === 1 ? name : `${count}×${name}`)).join(", ");
+// The likeliest modules are spelled out, and the others are one click away.
+function cause(title, ending, suspects) {
+  const stuck = suspects.filter(({ reasons }) => reasons.length);
+  const lines = (some, most) =>
+    list(some.map(({ module, reasons }) => [element("b", {}, module), `: ${reasons.slice(0, most).join("; ")}`]));
+  const shortened = stuck.length > MOST_SUSPECTS || stuck.some(({ reasons }) => reasons.length > MOST_REASONS);
   return element(
-    "td",
-    { className: `${place} ${activity ? "active" : "quiet"}`, onclick },
-    element("small", { className: "fired" }, activity?.fired.length ? `▸ ${activity.fired.join(", ")}` : ""),
-    tokens || "–",
+    "div",
+    { id: "ending" },
+    element("h3", {}, title),
+    stuck.length ? lines(stuck.slice(0, MOST_SUSPECTS), MOST_REASONS) : list(ending),
+    shortened
+      ? element(
+          "details",
+          {},
+          element("summary", {}, `All that ${number(stuck.length)} modules wait for`),
+          lines(stuck),
+        )
+      : "",
   );
 }

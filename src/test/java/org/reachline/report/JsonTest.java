@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 
@@ -49,7 +50,7 @@ class JsonTest {
         String json = Json.write(result);
 
         Result reply = Json.readReply(json.getBytes(StandardCharsets.UTF_8), Result.class);
-        assertThat(VerdictText.counterexamples(reply)).allMatch(found -> found.trace() instanceof UnreadTrace);
+        assertThat(Findings.counterexamples(reply)).allMatch(found -> found.trace() instanceof UnreadTrace);
         assertThat(reply).isEqualTo(result);
         assertThat(Json.write(reply)).isEqualTo(json);
         String withNewField = json.replace("\"wait\":3", "\"wait\":3,\"new\":1");

@@ -85,6 +85,26 @@ class ApiServerTest {
     }
 
     @Test
+    void onlyThisServersPageCancelsWithAPassword() throws Exception {
+        jobs.results.put("j", new Result.Pending("m", "j", Status.QUEUED, Progress.NONE));
+        HttpRequest.Builder form = request("/api/v1/jobs/j/cancel")
+                .header("Authorization", PASSWORD)
+                .POST(BodyPublishers.noBody());
+        HttpRequest.Builder script = form.copy().header("X-Reachline-Page", "1");
+
+        assertThat(send(form).statusCode()).isEqualTo(401);
+        assertThat(send(script.copy().header("Sec-Fetch-Site", "same-site")).statusCode())
+                .isEqualTo(401);
+        assertThat(send(script.copy().method("OPTIONS", BodyPublishers.noBody()))
+                        .headers()
+                        .firstValue("Access-Control-Allow-Origin"))
+                .isEmpty();
+        assertThat(jobs.results.get("j").status()).isEqualTo(Status.QUEUED);
+        assertThat(send(script.header("Sec-Fetch-Site", "same-origin")).statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
     void aSubmissionNeedsOnlyItsSources() throws Exception {
         HttpResponse<String> response = submit(BodyPublishers.ofString("{\"key\": \"k\", " + SOURCES + "}"));
 

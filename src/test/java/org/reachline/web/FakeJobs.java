@@ -18,6 +18,7 @@ import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
@@ -80,7 +81,19 @@ final class FakeJobs implements JobService {
     private JobSummary summary(String job) {
         Result result = results.get(job);
         String owner = submissions.containsKey(job) ? submissions.get(job).owner() : "ada";
-        return new JobSummary(job, result.model(), owner, result.status(), 0, 1500, Progress.NONE, verdicts(result));
+        JobOutline outline = JobOutline.of(result);
+        return new JobSummary(
+                job,
+                result.model(),
+                owner,
+                result.status(),
+                0,
+                1500,
+                Progress.NONE,
+                outline.verdicts(),
+                outline.findings(),
+                outline.against(),
+                outline.error());
     }
 
     @Override
@@ -102,13 +115,5 @@ final class FakeJobs implements JobService {
     @Override
     public CompletableFuture<String> metrics() {
         return CompletableFuture.completedFuture("reachline_nodes 1\n");
-    }
-
-    private static List<JobSummary.Verdict> verdicts(Result result) {
-        return result instanceof Result.Complete complete
-                ? complete.configurations().stream()
-                        .map(row -> new JobSummary.Verdict(row.name(), row.states(), row.deadlock(), row.violated()))
-                        .toList()
-                : List.of();
     }
 }

@@ -10,17 +10,23 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.reachline.check.Against;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.local.LocalChecker;
@@ -32,7 +38,7 @@ import org.reachline.task.Progress;
 import org.reachline.testing.Models;
 import org.reachline.transport.Credentials;
 
-/** Drives the page in Chromium. It is skipped where there is no chromedriver, except in CI. */
+/** Drives the page in Chromium, over HTTPS. It is skipped where there is no chromedriver, except in CI. */
 class WebPageTest {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
     private static final Credentials CREDENTIALS = Credentials.generate();
@@ -50,10 +56,16 @@ class WebPageTest {
         assumeTrue(driver.isPresent() || System.getenv("CI") != null, "chromedriver is not on the PATH");
         try (LocalChecker checker = new LocalChecker(data, 1, 1 << 28)) {
             add(checker, "pusher", MARKUP + ".tnces", Models.PUSHER);
+            add(checker, "revised", "r1/main.tnces", Models.PUSHER.replace("connect cyl.home -> ctl.home", ""));
+            Sources compared = JOBS.submissions.get("revised").sources().withAgainst(Models.sources(Models.PUSHER));
+            JOBS.submissions.put(
+                    "revised", new Submission("revised", "adam", "r1/main.tnces", compared, CheckOptions.DEFAULT));
+            JOBS.results.put("revised", Against.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
+            add(checker, "many", "r10/main.tnces", manyConfigurations());
             add(checker, "broken", "broken.tnces", "import \"" + MARKUP + "\"");
         }
-        JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
-        server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+
+        server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), true);
         ChromeOptions options = new ChromeOptions()
                 .addArguments(
                         "--headless",
@@ -62,6 +74,7 @@ class WebPageTest {
                         "--disable-background-networking",
                         "--disable-component-update",
                         "--disable-dev-shm-usage");
+        options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
@@ -71,6 +84,12 @@ class WebPageTest {
                         .build(),
                 options);
         browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
+    }
+
+    @BeforeEach
+    void reset() {
+        JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
+        resize(1400);
     }
 
     @AfterAll
@@ -87,9 +106,9 @@ class WebPageTest {
     void aVerdictLeadsToItsCounterexampleWhichIsSteppedThrough() {
         open("/");
         assertThat(find(".matrix").getText()).contains(MARKUP, "Fast", "Slow", "invalid", "queued");
-        assertThat(find("h1").getText()).isEqualTo("2 of 3 revisions done");
+        assertThat(find("h1").getText()).isEqualTo("4 of 5 revisions done");
 
-        find(".matrix .mark.deadlock").click();
+        find(".matrix .mark.deadlock[href*=pusher]").click();
         assertThat(find("#caption").getText()).isEqualTo("Step 7 of 7, time 12, in Slow: ctl.wear");
         assertThat(find("h1").getText()).isEqualTo(MARKUP + ".tnces");
         assertThat(find("#ending").getText()).contains("ctl.worn");
@@ -99,6 +118,104 @@ class WebPageTest {
         assertThat(currentColumn()).containsExactly("idle", "retracted");
         find("#next").click();
         assertThat(currentColumn()).containsExactly("▸ go\nwaiting", "▸ start\nmoving");
+    }
+
+    @Test
+    void theNightLeadsWithWhatIsNewAndTheRevisionWithItsEditAndItsCause() {
+        open("/");
+        assertThat(find(".news").getText()).contains("r1/main.tnces\nadam", "deadlock in Fast", "invalid: ");
+
+        find(".news a[href*=revised].badge").click();
+        assertThat(find("#ending li").getText()).isEqualTo("ctl: go waits for a condition input that is not connected");
+        assertThat(find("#against").getText())
+                .contains("Fast: removed connect cyl.home -> ctl.home", "deadlock in Slow");
+        assertThat(find("main").getText())
+                .containsPattern("tnces:\\d+:\\d+: input ctl.home is unconnected")
+                .doesNotContain("[object");
+    }
+
+    @Test
+    void filtersAreExactAndLiveInTheAddress() {
+        open("/#/?owner=ada");
+        assertThat(find(".matrix").getText()).contains("r10/").doesNotContain("r1/");
+
+        open("/");
+        find("#model").sendKeys("r1");
+        find(".matrix tbody tr:only-child a[href*=revised]");
+        browser.navigate().refresh();
+        assertThat(find(".matrix").getText()).contains("r1/", "1970-01-0").doesNotContain("r10/");
+        assertThat(find("#model").getDomProperty("value")).isEqualTo("r1");
+    }
+
+    @Test
+    void oneCanJumpToASwitchAndReloadAtThatStep() {
+        open("/#/jobs/pusher");
+        find("#switches option:nth-child(2)").click();
+        browser.navigate().refresh();
+
+        assertThat(find("#caption").getText()).isEqualTo("Step 4 of 7, time 5, in Slow: switch derate");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "jobs/pusher?configuration=Fast, Nothing was found in it",
+        "jobs/pusher/Fast, Nothing was found in it",
+        "jobs/pusher?configuration=Other, no verdict on a configuration called Other",
+        "jobs/pusher?finding=other, no finding called other",
+        "jobs/other, no such job",
+        "jobs/%E0, malformed",
+        "?status=done, unknown status done",
+        "other, no such page"
+    })
+    void anAddressWithoutAFindingSaysSoAndShowsNoOther(String address, String remark) {
+        open("/#/" + address);
+
+        assertThat(find("#remark, #missing").getText()).contains(remark);
+        assertThat(browser.executeScript("return document.querySelector('#caption')"))
+                .isNull();
+    }
+
+    @Test
+    void anOperatorCancelsAJob() {
+        open("/#/jobs/waiting");
+        find("div:not([hidden]) > #cancel").click();
+        browser.switchTo().alert().accept();
+
+        assertThat(find("pre").getText()).isEqualTo("the job was cancelled");
+    }
+
+    @Test
+    void theKeyboardFocusSurvivesARefresh() {
+        open("/");
+        WebElement link = find(".matrix .name[href*=pusher]");
+        browser.executeScript("arguments[0].focus()", link);
+        JOBS.results.put("waiting", new Result.Pending("renamed", "waiting", Status.RUNNING, Progress.NONE));
+
+        find(".name[title=renamed]");
+        assertThat(browser.switchTo().activeElement().getText()).isEqualTo(MARKUP + ".tnces");
+    }
+
+    @Test
+    void aModelWithManyConfigurationsHidesNoFinding() {
+        open("/");
+
+        assertThat(find(".matrix .mark.violated[href*=many]").getDomProperty("title"))
+                .startsWith("C125: violates x");
+        assertThat(find(".matrix .mark.deadlock[href*=pusher]").getDomProperty("title"))
+                .startsWith("Slow");
+    }
+
+    @Test
+    void onAPhoneNamesStayBesideTheMarksAndTheCurrentStep() {
+        resize(420);
+        open("/");
+        browser.executeScript("arguments[0].scrollIntoView({inline: 'end'})", find(".matrix .mark.deadlock"));
+        assertInView(".matrix tbody th", ".matrix .mark.deadlock");
+
+        open("/#/jobs/many");
+        find(".timeline .current");
+        browser.executeAsyncScript("requestAnimationFrame(() => requestAnimationFrame(arguments[0]))");
+        assertInView(".timeline tbody th", ".timeline .current");
     }
 
     @Test
@@ -114,7 +231,14 @@ class WebPageTest {
         open("/#/nodes");
 
         assertThat(find("main:has(.nodes)").getDomProperty("innerText"))
-                .contains(FakeJobs.NODE.name(), "4 of 4", "1.0 GiB of 4.0 GiB", "catalog, down");
+                .contains(
+                        FakeJobs.NODE.name(),
+                        "4 of 4",
+                        "1.0 GiB of 4.0 GiB",
+                        "catalog, down",
+                        "killed",
+                        "lost 1970",
+                        "1.2+abc");
     }
 
     private static void add(LocalChecker checker, String job, String name, String text) {
@@ -127,9 +251,31 @@ class WebPageTest {
                         .join());
     }
 
+    private static String manyConfigurations() {
+        StringBuilder text = new StringBuilder("module L { place a = 1  transition t : a[1, inf] -> a }  initial C0\n");
+        for (int index = 0; index < 130; index++) {
+            text.append("configuration C%d { instance l : L %s }  switch s%d : C%d -> C%d\n"
+                    .formatted(index, index == 125 ? "invariant x : not l.a" : "", index, index, (index + 1) % 130));
+        }
+        return text.toString();
+    }
+
+    private static void resize(int width) {
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    private static void assertInView(String name, String beside) {
+        Rectangle left = find(name).getRect();
+        Rectangle right = find(beside).getRect();
+        assertThat(List.of(0, left.x, left.x + left.width - 1, right.x, right.x + right.width, 420))
+                .isSorted();
+    }
+
     private static void open(String path) {
         browser.get("about:blank");
-        browser.get("http://ada:" + CREDENTIALS.secret() + "@127.0.0.1:" + server.port() + path);
+        browser.get("https://ada:" + CREDENTIALS.secret() + "@127.0.0.1:" + server.port() + path);
     }
 
     private static WebElement find(String selector) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
@@ -56,7 +58,7 @@ final class JobDriver implements Job {
     private JobDriver(JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
         this.label = label;
         this.parsed = parsed;
-        this.options = options;
+        this.options = options.forTasks();
         this.runner = runner;
         steps = MoreExecutors.newSequentialExecutor(executor);
         properties = new BuiltInProperties(parsed);
@@ -67,6 +69,9 @@ final class JobDriver implements Job {
             JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
         JobDriver driver = new JobDriver(label, parsed, options, runner, executor);
         driver.step(() -> {});
+        if (options.timeLimitMillis() > 0) {
+            driver.limitTime(options.timeLimitMillis());
+        }
         return driver;
     }
 
@@ -94,6 +99,18 @@ final class JobDriver implements Job {
 
     boolean ranOutOfHeap() {
         return ranOutOfHeap;
+    }
+
+    private void limitTime(long millis) {
+        String error = "the time limit of "
+                + BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + " s has passed";
+        var _ = result.thenApply(_ -> false)
+                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
+                .thenAccept(late -> {
+                    if (late) {
+                        step(() -> finish(failed(error)));
+                    }
+                });
     }
 
     /** Takes in an event. Only the last of those that queue up is followed by a new plan. */
@@ -128,8 +145,8 @@ final class JobDriver implements Job {
     }
 
     private Result stopped(Witness finding) {
-        Counterexample found = Iterables.getOnlyElement(
-                agenda.counterexamples(List.of(finding)).values());
+        Counterexample found = requireNonNull(Iterables.getOnlyElement(
+                agenda.counterexamples(List.of(finding)).values()));
         return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
     }
 

@@ -3,6 +3,7 @@ package org.reachline.cli.checking;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.exit.Failures;
 import org.reachline.cli.option.Connection;
@@ -17,16 +18,16 @@ final class ClusterChecks implements Checks {
     private final JobWatcher watcher;
     private final OpenJobs openJobs;
 
-    ClusterChecks(Connection connection, CheckOptions options) throws IOException {
+    ClusterChecks(Connection connection, CheckOptions options, @Nullable Sources old) throws IOException {
         client = connection.open();
         openJobs = new OpenJobs(connection.file());
-        submitter = new Submitter(client, options);
+        submitter = new Submitter(client, options, old);
         watcher = new JobWatcher(client);
     }
 
     @Override
     public Ticket start(Path model) {
-        CompletableFuture<String> job = submitter.submit(model, Sources::collect);
+        CompletableFuture<String> job = submitter.submit(model, Sources::collectUpToFault);
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()

@@ -1,21 +1,49 @@
 package org.reachline.cli.checking;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
 import org.reachline.check.Job;
+import org.reachline.check.Result;
 import org.reachline.check.local.LocalChecker;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 
-/** Checks on this machine. */
-record LocalChecks(LocalChecker checker, CheckOptions options) implements Checks {
+/** Checks on this machine. The old model, if any, is checked once for all. */
+final class LocalChecks implements Checks {
+    private final LocalChecker checker;
+    private final CheckOptions options;
+    private final @Nullable Sources old;
+    private final Supplier<CompletableFuture<Result>> oldResult;
+
+    LocalChecks(LocalChecker checker, CheckOptions options, @Nullable Sources old) {
+        this.checker = checker;
+        this.options = options;
+        this.old = old;
+        oldResult = Suppliers.memoize(
+                () -> checker.check("old", () -> ModelReader.parse(requireNonNull(old)), options.forOldModel())
+                        .result());
+    }
+
     @Override
     public Ticket start(Path model) {
-        Supplier<Sources> sources = Suppliers.memoize(() -> Sources.collect(model));
+        Supplier<Sources> sources =
+                Suppliers.memoize(() -> Sources.collect(model).withAgainst(old));
         Job job = checker.check(model.toString(), () -> ModelReader.parse(sources.get()), options);
-        return new Ticket(job.result(), job::progress, () -> ModelReader.read(sources.get()));
+        CompletableFuture<Result> result = old == null
+                ? job.result()
+                : job.result()
+                        .thenCombineAsync(
+                                oldResult.get(),
+                                (own, earlier) ->
+                                        Against.appliesTo(own) ? Against.add(own, earlier, sources.get()) : own);
+        return new Ticket(result, job::progress, () -> ModelReader.read(sources.get()));
     }
 
     @Override

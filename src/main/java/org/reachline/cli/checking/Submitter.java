@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.Submission;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
@@ -15,9 +16,11 @@ import org.reachline.web.ClusterClient;
 public final class Submitter implements AutoCloseable {
     private final ClusterClient client;
     private final CheckOptions options;
+    private final @Nullable Sources old;
     private final ExecutorService threads = RequestThreads.create();
 
-    public Submitter(ClusterClient client, CheckOptions options) {
+    public Submitter(ClusterClient client, CheckOptions options, @Nullable Sources old) {
+        this.old = old;
         this.client = client;
         this.options = options;
     }
@@ -26,7 +29,11 @@ public final class Submitter implements AutoCloseable {
     public CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
         return CompletableFuture.supplyAsync(
                 () -> client.submit(new Submission(
-                        UUID.randomUUID().toString(), owner(), model.toString(), reader.apply(model), options)),
+                        UUID.randomUUID().toString(),
+                        owner(),
+                        model.toString(),
+                        reader.apply(model).withAgainst(old),
+                        options)),
                 threads);
     }
 

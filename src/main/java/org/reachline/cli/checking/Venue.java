@@ -11,6 +11,7 @@ import org.reachline.check.local.LocalChecker;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.Limits;
 import org.reachline.cli.option.SizeConverter;
+import org.reachline.language.Sources;
 import org.reachline.store.FolderStore;
 import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Mixin;
@@ -47,14 +48,19 @@ public final class Venue {
     }
 
     public Checks open(CheckOptions options) throws IOException {
+        return open(options, null);
+    }
+
+    /** Every model is compared with {@code old}, if that is given. */
+    public Checks open(CheckOptions options, @Nullable Sources old) throws IOException {
         if (connection.isGiven()) {
-            return new ClusterChecks(connection, options);
+            return new ClusterChecks(connection, options, old);
         }
         checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
         Path folder = data == null ? cacheFolder() : data;
         checkArgument(Files.isDirectory(folder) || !Files.exists(folder), "%s is not a folder", folder);
         FolderStore store = new FolderStore(folder.resolve("store"), storeBytes);
-        return new LocalChecks(new LocalChecker(folder, store, limits.threads(), limits.memoryBytes()), options);
+        return new LocalChecks(new LocalChecker(folder, store, limits.threads(), limits.memoryBytes()), options, old);
     }
 
     private static Path cacheFolder() {

@@ -40,7 +40,14 @@ public final class CheckFlags {
             description = "The time between the checkpoints of an exploration. Default: 5.")
     private @Nullable Double checkpointSeconds;
 
+    @Option(
+            names = "--time-limit",
+            paramLabel = "SECONDS",
+            description = "End a model's check without a verdict this long after it began, with what it has found.")
+    private @Nullable Double timeLimitSeconds;
+
     public CheckOptions options() {
-        return new JobOptions(!noReuse, method, spread, maxStates, failFast, checkpointSeconds).resolve();
+        return new JobOptions(!noReuse, method, spread, maxStates, failFast, checkpointSeconds, timeLimitSeconds)
+                .resolve();
     }
 }

@@ -20,6 +20,7 @@ import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.model.Model;
+import org.reachline.report.AgainstText;
 import org.reachline.report.JUnitReport;
 import org.reachline.report.Json;
 import org.reachline.report.TextReport;
@@ -58,6 +59,7 @@ public final class Reporting {
                         .thenApplyAsync(result -> write(result, ticket, tickets.size() > 1), writers));
             }
             Multiset<Integer> exitCodes = HashMultiset.create();
+            List<String> news = new ArrayList<>();
             List<JUnitReport> suites = new ArrayList<>();
             try (ProgressLine progress = ProgressLine.of(command.getErr(), tickets)) {
                 while (!reports.isEmpty()) {
@@ -66,6 +68,7 @@ public final class Reporting {
                         traceFolder.write(report.result());
                     }
                     report.suite().ifPresent(suites::add);
+                    AgainstText.news(report.result()).ifPresent(news::add);
                     boolean isError = !json && report.result() instanceof Result.Unanswered;
                     progress.print(isError ? command.getErr() : command.getOut(), report.text());
                     exitCodes.add(ExitCode.of(report.result()));
@@ -76,6 +79,7 @@ public final class Reporting {
                 junitFile.commit();
             }
             if (!json && exitCodes.size() > 1) {
+                news.forEach(command.getOut()::println);
                 command.getOut().println(summary(exitCodes));
             }
             return Collections.max(exitCodes);

@@ -8,9 +8,9 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.report.Json;
-import org.reachline.report.VerdictText;
 
 /** Writes counterexamples as files that {@code replay} reads, each under a name of its own, all inside one folder. */
 final class TraceFolder {
@@ -26,7 +26,7 @@ final class TraceFolder {
 
     void write(Result result) throws IOException {
         String model = result.model().replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
-        for (Counterexample found : VerdictText.counterexamples(result)) {
+        for (Counterexample found : Findings.counterexamples(result)) {
             if (found.traceLeftOut() != null) {
                 continue;
             }

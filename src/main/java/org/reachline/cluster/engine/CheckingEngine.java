@@ -4,25 +4,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import org.reachline.check.CanonicalTasks;
-import org.reachline.check.Status;
 import org.reachline.check.job.DriverThreads;
-import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.Savings;
-import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Explorer;
+import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.node.NodeExplorer;
-import org.reachline.language.ModelReader;
 import org.reachline.store.FolderStore;
 import org.reachline.store.ReplicatedStore;
 import org.reachline.task.MemoryPool;
@@ -58,25 +52,8 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, TaskRequests requests) {
-        LocalJob job = new LocalJob(
-                spec.model(),
-                spec.id(),
-                age,
-                () -> ModelReader.parse(spec.unpack().sources()),
-                spec.options());
         ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, lookups);
-        Executor steps = drivers.forNextJob();
-        job.begin(new SharedRuns(runner), steps);
-        CompletableFuture<JobEnding> ending = job.result()
-                .thenApplyAsync(
-                        result -> {
-                            if (result.status() == Status.FAILED && (job.ranOutOfHeap() || runner.ranOutOfHeap())) {
-                                throw new OutOfMemoryError("Java heap space");
-                            }
-                            return JobEnding.of(result);
-                        },
-                        steps);
-        return new Driver(ending, job::cancel);
+        return new ClusterJob(spec, runner, drivers.forNextJob()).start(age);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package org.reachline.cluster.jobs;
 
 import org.reachline.check.Status;
-import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
 
 /**
@@ -9,7 +9,7 @@ import org.reachline.cluster.protocol.Packed;
  *
  * @param endedMillis a date, which is only shown
  * @param endedUptimeMillis by the {@link UptimeClock}. Version 1 has none, and so counts as ended at the upgrade.
- * @param verdicts an array of {@link JobSummary.Verdict}
+ * @param verdicts a {@link JobOutline}
  * @param bytes the size of the verdicts and the result
  */
 public record EndRecord(Status status, long endedMillis, long endedUptimeMillis, Packed verdicts, int bytes) {

@@ -1,10 +1,10 @@
 package org.reachline.cluster.leader;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.jobs.EndRecord;
+import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.task.Progress;
 
 /**
@@ -30,9 +30,18 @@ public record JobView(
     }
 
     public JobSummary summary() {
-        List<JobSummary.Verdict> verdicts =
-                end == null ? List.of() : List.of(end.verdicts().unpack(JobSummary.Verdict[].class));
+        JobOutline outline = end == null ? JobOutline.NONE : end.verdicts().unpack(JobOutline.class);
         return new JobSummary(
-                id, model, owner, status, submittedMillis, end == null ? 0 : end.endedMillis(), progress, verdicts);
+                id,
+                model,
+                owner,
+                status,
+                submittedMillis,
+                end == null ? 0 : end.endedMillis(),
+                progress,
+                outline.verdicts(),
+                outline.findings(),
+                outline.against(),
+                outline.error());
     }
 }

@@ -73,8 +73,12 @@ public final class Node implements AutoCloseable {
         try {
             return InetAddress.getLocalHost().getHostName();
         } catch (UnknownHostException unresolvable) {
-            // The name is known although it has no address, and starts the message.
-            return String.valueOf(unresolvable.getMessage()).split(":", 2)[0];
+            // The JDK gives the name only if it has an address.
+            try {
+                return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+            } catch (IOException e) {
+                throw new IllegalArgumentException("this machine's name is unknown: give --name and --machine", e);
+            }
         }
     }
 

@@ -17,7 +17,7 @@ import org.reachline.store.Checksum;
  * so two revisions have all parts in common but those of the edited files, and the catalog stores each part once.
  *
  * @param fingerprint is equal for equal sources, however they were compressed
- * @param parts the {@link Contents}, and then each bundle of files that is not empty
+ * @param parts the {@link Contents}, and then each bundle of files that is not empty; then the same of the old model, if any
  */
 public record PackedSources(String fingerprint, List<Packed> parts) {
     /** More bundles would make an edit cheaper to store, and a model that shares nothing dearer to keep track of. */
@@ -37,11 +37,19 @@ public record PackedSources(String fingerprint, List<Packed> parts) {
         for (List<String> names : bundles.values()) {
             parts.add(Packed.ofValue(names.stream().map(sources.files()::get).toArray(byte[][]::new)));
         }
-        return new PackedSources(fingerprint(sources), parts);
+        if (sources.against() == null) {
+            return new PackedSources(fingerprint(sources), parts);
+        }
+        PackedSources old = of(sources.against());
+        parts.addAll(old.parts());
+        return new PackedSources(fingerprint(sources) + old.fingerprint(), parts);
     }
 
     public Sources unpack() {
-        Iterator<Packed> next = parts.iterator();
+        return unpack(parts.iterator());
+    }
+
+    private static Sources unpack(Iterator<Packed> next) {
         Contents contents = next.next().unpack(Contents.class);
         Map<String, byte[]> files = new HashMap<>();
         for (List<String> names : contents.bundles()) {
@@ -50,7 +58,7 @@ public record PackedSources(String fingerprint, List<Packed> parts) {
                 files.put(names.get(i), bundle[i]);
             }
         }
-        return new Sources(contents.main(), files, contents.links());
+        return new Sources(contents.main(), files, contents.links(), next.hasNext() ? unpack(next) : null);
     }
 
     public int size() {

@@ -18,6 +18,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.language.ModelReader;
 import org.reachline.report.Json;
 import org.reachline.testing.MemoryNetwork;
@@ -74,6 +75,7 @@ class ReleasedClusterTest {
         JobRecord job = ledger.find(released.job()).orElseThrow().job();
 
         assertThat(job.owner()).isEqualTo("ada");
+        assertThat(ledger.endRecord(job).verdicts().unpack(JobOutline.class)).isEqualTo(JobOutline.of(released));
         assertThat(ledger.result(job).unpack(Result.class)).isEqualTo(released);
         assertThat(ModelReader.parse(ledger.spec(job).unpack().sources())
                         .model()

@@ -1,0 +1,133 @@
+package org.reachline.cli.checking;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.report.Printable;
+import org.reachline.report.Words;
+
+/**
+ * Turns a command's arguments into the models to check. A folder stands for the model files below it, in the order of
+ * their paths. Library files are left out: those in a folder that declare no configuration, and those that another of
+ * the files imports and that are no model on their own.
+ */
+public final class ModelFiles {
+    private static final Pattern MODEL_NAME =
+            Pattern.compile(".*\\.(tnces|pnml)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
+    private record Candidate(Path file, boolean inFolder) {}
+
+    private record Inspection(boolean library, List<Path> imports) {
+        static final Inspection NONE = new Inspection(false, List.of());
+    }
+
+    private ModelFiles() {}
+
+    /** Says on {@code err} what it leaves out. */
+    public static List<Path> of(List<Path> arguments, PrintWriter err) throws IOException {
+        List<Candidate> candidates = new ArrayList<>();
+        for (Path argument : arguments) {
+            if (Files.isDirectory(argument)) {
+                List<Path> files = below(argument);
+                checkArgument(!files.isEmpty(), "%s holds no .tnces or .pnml file", argument);
+                files.forEach(file -> candidates.add(new Candidate(file, true)));
+            } else {
+                candidates.add(new Candidate(argument, false));
+            }
+        }
+        List<Inspection> inspections = candidates.parallelStream()
+                .map(candidate -> candidates.size() > 1 || candidate.inFolder() ? inspect(candidate) : Inspection.NONE)
+                .toList();
+        // Only a file that is itself checked can stand for its imports, so no fault is lost among files that import
+        // each other.
+        Set<Path> imported = inspections.stream()
+                .flatMap(inspection -> inspection.imports().stream())
+                .collect(Collectors.toSet());
+        Set<Path> covered = new HashSet<>();
+        for (int index = 0; index < candidates.size(); index++) {
+            if (!inspections.get(index).library()
+                    && !imported.contains(absolute(candidates.get(index).file()))) {
+                covered.addAll(inspections.get(index).imports());
+            }
+        }
+        List<Path> models = new ArrayList<>();
+        List<String> leftOut = new ArrayList<>();
+        for (int index = 0; index < candidates.size(); index++) {
+            Path file = candidates.get(index).file();
+            if (inspections.get(index).library() || (covered.contains(absolute(file)) && !isValid(file))) {
+                leftOut.add(file.toString());
+            } else {
+                models.add(file);
+            }
+        }
+        checkArgument(!models.isEmpty(), "there is no model, only library files: %s", Words.some(leftOut));
+        if (!leftOut.isEmpty()) {
+            err.println(Printable.line(
+                    "reachline: left out " + Words.count(leftOut.size(), "library file") + ": " + Words.some(leftOut)));
+        }
+        return models;
+    }
+
+    /** Passes over hidden files and folders, such as those of version control, and follows no link to a folder. */
+    private static List<Path> below(Path folder) throws IOException {
+        List<Path> files = new ArrayList<>();
+        try (Stream<Path> entries = Files.list(folder)) {
+            for (Path entry : entries.sorted().toList()) {
+                String name = entry.getFileName().toString();
+                if (name.startsWith(".")) {
+                    continue;
+                }
+                if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+                    files.addAll(below(entry));
+                } else if (MODEL_NAME.matcher(name).matches()) {
+                    files.add(entry);
+                }
+            }
+        }
+        return files;
+    }
+
+    private static Inspection inspect(Candidate candidate) {
+        // A pipe can be read only once.
+        if (!Files.isRegularFile(candidate.file())) {
+            return Inspection.NONE;
+        }
+        List<Path> imports = new ArrayList<>();
+        try {
+            Sources sources = Sources.collectUpToFault(candidate.file());
+            sources.files().keySet().stream()
+                    .filter(name -> !name.equals(sources.main()))
+                    .forEach(name -> imports.add(absolute(Path.of(name))));
+            return new Inspection(candidate.inFolder() && ModelReader.isLibrary(sources), imports);
+        } catch (ModelException _) {
+            return new Inspection(false, imports);
+        }
+    }
+
+    private static boolean isValid(Path file) {
+        try {
+            var _ = ModelReader.read(file);
+            return true;
+        } catch (ModelException _) {
+            return false;
+        }
+    }
+
+    private static Path absolute(Path file) {
+        return file.toAbsolutePath().normalize();
+    }
+}

@@ -1,0 +1,41 @@
+package org.reachline.cli.checking;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+import org.reachline.language.diagnostic.ModelException;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that name the models to check, and the old one that they are compared with. */
+public final class Revisions {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "MODEL",
+            description = "A .tnces or .pnml file, plain or gzipped, or a folder of them.")
+    private List<Path> models;
+
+    @Option(
+            names = "--against",
+            paramLabel = "OLD",
+            description = "Also say what was edited since this model, and which findings are new, known or fixed.")
+    private @Nullable Path against;
+
+    public List<Path> files(PrintWriter err) throws IOException {
+        return ModelFiles.of(models, err);
+    }
+
+    /** Throws {@link ModelException} if the old model is invalid, since no revision could be compared with it. */
+    public @Nullable Sources old() {
+        if (against == null) {
+            return null;
+        }
+        Sources old = Sources.collect(against);
+        var _ = ModelReader.parse(old);
+        return old;
+    }
+}

@@ -1,0 +1,70 @@
+package org.reachline.cluster.engine;
+
+import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.reachline.check.Against;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.TaskRunner;
+import org.reachline.check.job.LocalJob;
+import org.reachline.check.plan.SharedRuns;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+import org.reachline.task.CheckOptions;
+
+/**
+ * Takes a job to its ending on the node that drives it: checks its model, and then the old model that it is compared
+ * with, if any. Whatever the two have in common is answered once. Thread-safe.
+ */
+final class ClusterJob {
+    private final JobSpec spec;
+    private final ClusterRunner runner;
+    private final TaskRunner sharedRuns;
+    private final Executor steps;
+    private final Supplier<Sources> sources;
+    private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
+
+    ClusterJob(JobSpec spec, ClusterRunner runner, Executor steps) {
+        this.spec = spec;
+        this.runner = runner;
+        this.steps = steps;
+        sharedRuns = new SharedRuns(runner);
+        sources = Suppliers.memoize(() -> spec.unpack().sources());
+    }
+
+    Engine.Driver start(Duration age) {
+        CompletableFuture<JobEnding> ending =
+                check(sources, age, spec.options()).thenCompose(this::compare).thenApply(JobEnding::of);
+        return new Engine.Driver(ending, () -> cancelled.complete(null));
+    }
+
+    private CompletableFuture<Result> compare(Result own) {
+        Sources old = Against.appliesTo(own) ? sources.get().against() : null;
+        return old == null
+                ? CompletableFuture.completedFuture(own)
+                : check(() -> old, Duration.ZERO, spec.options().forOldModel())
+                        .thenApply(earlier -> Against.add(own, earlier, sources.get()));
+    }
+
+    /** Completes on the job's executor. A full heap fails the future, since another node may have room. */
+    private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {
+        LocalJob job = new LocalJob(spec.model(), spec.id(), age, () -> ModelReader.parse(model.get()), options);
+        job.begin(sharedRuns, steps);
+        var _ = cancelled.thenRun(job::cancel);
+        return job.result()
+                .thenApplyAsync(
+                        result -> {
+                            if (result.status() == Status.FAILED && (job.ranOutOfHeap() || runner.ranOutOfHeap())) {
+                                throw new OutOfMemoryError("Java heap space");
+                            }
+                            return result;
+                        },
+                        steps);
+    }
+}

@@ -1,0 +1,48 @@
+package org.reachline.cluster.protocol;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
+import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.cluster.JobSummary;
+import org.reachline.language.diagnostic.Excerpts;
+
+/** What a list of jobs shows of a result. The fields are those of {@link JobSummary}. */
+public record JobOutline(
+        List<JobSummary.Verdict> verdicts,
+        List<String> findings,
+        @Nullable Against against,
+        @Nullable String error) {
+    public static final JobOutline NONE = ofVerdicts(List.of());
+
+    private static final int LONGEST_ERROR = 300;
+
+    @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+    public JobOutline {}
+
+    /** Version 1 of the catalog holds only the array of verdicts. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static JobOutline ofVerdicts(List<JobSummary.Verdict> verdicts) {
+        return new JobOutline(verdicts, List.of(), null, null);
+    }
+
+    public static JobOutline of(Result result) {
+        if (result instanceof Result.Complete complete) {
+            return new JobOutline(
+                    complete.configurations().stream()
+                            .map(one ->
+                                    new JobSummary.Verdict(one.name(), one.states(), one.deadlock(), one.violated()))
+                            .toList(),
+                    complete.failedProperties().stream()
+                            .map(PropertyResult::name)
+                            .toList(),
+                    result.against(),
+                    null);
+        }
+        String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
+        return new JobOutline(List.of(), List.copyOf(Findings.of(result)), result.against(), error);
+    }
+}

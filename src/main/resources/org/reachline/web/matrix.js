@@ -1,0 +1,101 @@
+// A row for each revision, and a mark for its verdict in each configuration.
+import { jobAddress } from "./address.js";
+import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
+import { hasOwnFinding, lacksVerdict } from "./filters.js";
+import { findingLinks, findingsIn, isPending, judge, VERDICTS } from "./verdicts.js";
+
+const MOST_COLUMNS = 60;
+const MOST_OTHER_MARKS = 30;
+const MOST_LINKS = 3;
+const WORST_FIRST = ["deadlock", "violated", "known", "ok", "unentered"];
+
+export function legend() {
+  const entries = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
+    element("span", {}, element("span", { className: `mark ${kind}` }, sign), words),
+  );
+  return element("div", { className: "controls" }, entries);
+}
+
+export function revisionLink(job) {
+  return element(
+    "a",
+    { href: jobAddress(job.job), className: "name", title: job.model },
+    element("bdi", {}, job.model),
+  );
+}
+
+export function matrix(jobs) {
+  const names = columns(jobs);
+  const headings = [...names].map((name) => element("span", { className: "upright", title: name }, name));
+  return table(
+    "matrix",
+    ["Revision", "Status", "Owner", "Submitted", "States", "Time", ...headings, ""],
+    jobs.map((job) => row(job, names)),
+  );
+}
+
+// The configurations that most revisions have get columns. The others follow at the end of their own rows.
+function columns(jobs) {
+  const counts = new Map();
+  for (const { name } of jobs.flatMap((job) => job.verdicts)) counts.set(name, (counts.get(name) ?? 0) + 1);
+  const commonestFirst = [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a));
+  const shared = commonestFirst.filter((name) => counts.size <= MOST_COLUMNS || counts.get(name) > 1);
+  return new Set(shared.slice(0, MOST_COLUMNS));
+}
+
+function row(job, names) {
+  const verdicts = new Map(job.verdicts.map((verdict) => [verdict.name, verdict]));
+  const states = job.verdicts.reduce((sum, verdict) => sum + BigInt(verdict.states), 0n);
+  const cells = job.verdicts.some(({ name }) => names.has(name))
+    ? [...names].map((name) =>
+        element("td", { className: "verdict" }, verdicts.has(name) ? mark(job, verdicts.get(name)) : ""),
+      )
+    : [];
+  return [
+    rowHeading(revisionLink(job)),
+    status(job),
+    element("bdi", {}, job.owner),
+    date(job.submitted_millis),
+    numberCell(isPending(job) ? job.progress.states : states || null),
+    element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
+    ...cells,
+    element("td", { colSpan: 1 + names.size - cells.length }, others(job, names)),
+  ];
+}
+
+function status(job) {
+  const badge = (mood, words) => element("span", { className: `badge ${mood}` }, words);
+  if (isPending(job)) return badge("unentered", job.status);
+  if (lacksVerdict(job)) return badge("violated", job.status);
+  if (hasOwnFinding(job)) {
+    return badge(
+      "deadlock",
+      job.against ? `${job.against.new.length} new` : job.status === "stopped" ? "stopped" : "findings",
+    );
+  }
+  if (job.status === "stopped") return badge("known", "stopped");
+  const known = job.findings.length > 0 || job.verdicts.some((verdict) => findingsIn(verdict).length > 0);
+  return known ? badge("known", "nothing new") : badge("ok", "ok");
+}
+
+function others(job, names) {
+  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.against).kind);
+  const rest = job.verdicts.filter(({ name }) => !names.has(name)).sort((a, b) => rank(a) - rank(b));
+  const fresh = job.findings.filter((finding) => !job.against || job.against.new.includes(finding));
+  return element(
+    "span",
+    { className: "others" },
+    fresh.length ? findingLinks(job.job, fresh, MOST_LINKS) : "",
+    rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict)),
+    rest.length > MOST_OTHER_MARKS ? ` and ${number(rest.length - MOST_OTHER_MARKS)} more` : "",
+  );
+}
+
+function mark(job, verdict) {
+  const { kind, sign, words, finding } = judge(verdict, job.against);
+  const title = `${verdict.name}: ${words}, ${count(verdict.states, "state")}`;
+  const href = jobAddress(job.job, finding ? { finding } : { configuration: verdict.name });
+  // The keyboard reaches the same links on the revision's page, without passing thousands of marks.
+  const tabIndex = kind === "deadlock" || kind === "violated" ? 0 : -1;
+  return element("a", { className: `mark ${kind}`, href, title, ariaLabel: title, tabIndex }, sign);
+}

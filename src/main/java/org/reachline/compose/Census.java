@@ -74,7 +74,7 @@ final class Census {
                     int able = task.images.image(
                             waiting.get(), scratch.test(mode.dynamics().tick(), before));
                     waiting.set(forest.difference(able, task.images.image(able, scratch.test(mode.still(), before))));
-                    add(waiting.get(), scratch.test(mode.dynamics().step(), now));
+                    add(waiting.get(), scratch.test(mode.dynamics().delayedStep(), now));
                     addSwitches(waiting.get(), before, scratch);
                 }
                 before = now;

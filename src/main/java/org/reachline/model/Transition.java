@@ -30,6 +30,13 @@ public record Transition(
         return triggers.isEmpty();
     }
 
+    /** Returns sets of drivers of which a step must contain one each: names joined by {@code or} form one set. */
+    public List<List<Integer>> neededTriggers() {
+        return spontaneous() || needsAllTriggers
+                ? triggers
+                : List.of(triggers.stream().flatMap(List::stream).toList());
+    }
+
     /** An input arc, open while the place's clock lies in {@code [earliest, latest]}. */
     public record Take(int place, int weight, long earliest, long latest) {
         public static final long INFINITY = Long.MAX_VALUE;

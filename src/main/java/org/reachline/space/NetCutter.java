@@ -80,15 +80,11 @@ final class NetCutter {
     }
 
     private List<Trigger> triggers(Transition transition) {
-        if (transition.spontaneous() || transition.needsAllTriggers()) {
-            return transition.triggers().stream()
-                    .map(this::trigger)
-                    .distinct()
-                    .sorted(Comparator.comparing(Trigger::toString))
-                    .toList();
-        }
-        return List.of(
-                trigger(transition.triggers().stream().flatMap(List::stream).toList()));
+        return transition.neededTriggers().stream()
+                .map(this::trigger)
+                .distinct()
+                .sorted(Comparator.comparing(Trigger::toString))
+                .toList();
     }
 
     private Trigger trigger(List<Integer> drivers) {

@@ -1,11 +1,16 @@
 package org.reachline.compose.relation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Transition;
 import org.reachline.space.Action;
@@ -13,17 +18,21 @@ import org.reachline.space.Input;
 import org.reachline.space.Literal;
 
 /**
- * The signals that pass between levels when only some transitions matter: whether a driver fires, and whether a tested
- * place has enough tokens. It states each local move as a constraint on them.
+ * The signals that pass between levels when only some transitions matter: whether any of the drivers that an
+ * event input has on one level fires, and whether a tested place has enough tokens. It states each local move as a constraint on them.
  */
 final class CrossingSignals {
     private final Wiring wiring;
     private final Constraints constraints;
     private final BitSet transitions;
-    private final Map<Integer, Integer> drivers = new HashMap<>();
+    private final Map<List<Integer>, Integer> drivers = new HashMap<>();
     private final Map<Input.Condition, Integer> conditions = new HashMap<>();
     private final List<Integer> lastLevels = new ArrayList<>();
     private final Map<Integer, List<Shown>> shown = new HashMap<>();
+
+    private final ListMultimap<Integer, Integer> raisedBy = ArrayListMultimap.create();
+    private final ListMultimap<Integer, Integer> eventsOfLevel = ArrayListMultimap.create();
+    private final Map<Input.Event, Integer> events = new HashMap<>();
 
     private record Shown(int localPlace, int threshold, int signal) {}
 
@@ -35,6 +44,10 @@ final class CrossingSignals {
                 .boxed()
                 .sorted(Comparator.comparingInt(wiring::levelOfTransition))
                 .forEach(this::register);
+        drivers.forEach((group, signal) -> {
+            group.forEach(driver -> raisedBy.put(driver, signal));
+            eventsOfLevel.put(wiring.levelOfTransition(group.getFirst()), signal);
+        });
         conditions.forEach((condition, signal) -> {
             int level = wiring.levelOfPlace(condition.place());
             int localPlace = wiring.levels().get(level).places().indexOf(condition.place());
@@ -70,12 +83,10 @@ final class CrossingSignals {
             constraint = constraints.and(constraint, constraints.not(all(level, literals)));
         }
         List<Integer> own = wiring.levels().get(level).component().transitions();
-        for (int local = 0; local < own.size(); local++) {
-            Integer signal = drivers.get(own.get(local));
-            if (signal != null) {
-                constraint = constraints.and(
-                        constraint, constraints.signal(signal, action.fired().contains(local)));
-            }
+        BitSet raised = new BitSet();
+        action.fired().forEach(local -> raisedBy.get(own.get(local)).forEach(raised::set));
+        for (int signal : eventsOfLevel.get(level)) {
+            constraint = constraints.and(constraint, constraints.signal(signal, raised.get(signal)));
         }
         return constraint;
     }
@@ -87,16 +98,9 @@ final class CrossingSignals {
     private int all(int level, List<Literal> literals) {
         int all = Constraints.TRUE;
         for (Literal literal : literals) {
-            int holds = Constraints.FALSE;
+            int holds;
             switch (wiring.levels().get(level).component().inputs().get(literal.input())) {
-                case Input.Event event -> {
-                    for (int driver : event.drivers()) {
-                        Integer signal = drivers.get(driver);
-                        if (signal != null) {
-                            holds = constraints.or(holds, constraints.signal(signal, true));
-                        }
-                    }
-                }
+                case Input.Event event -> holds = events.computeIfAbsent(event, this::occurs);
                 case Input.Condition condition -> {
                     Integer signal = conditions.get(condition);
                     if (signal == null) {
@@ -110,13 +114,32 @@ final class CrossingSignals {
         return all;
     }
 
+    private int occurs(Input.Event event) {
+        int occurs = Constraints.FALSE;
+        for (List<Integer> group : byLevel(event.drivers())) {
+            Integer signal = drivers.get(group);
+            if (signal != null) {
+                occurs = constraints.or(occurs, constraints.signal(signal, true));
+            }
+        }
+        return occurs;
+    }
+
+    /** Groups those of some drivers that matter here by their level, each group ascending. */
+    private Collection<List<Integer>> byLevel(List<Integer> all) {
+        return all.stream()
+                .filter(transitions::get)
+                .distinct()
+                .sorted()
+                .collect(Collectors.groupingBy(wiring::levelOfTransition, TreeMap::new, Collectors.toList()))
+                .values();
+    }
+
     private void register(int transition) {
         int reader = wiring.levelOfTransition(transition);
-        for (List<Integer> trigger : wiring.transition(transition).triggers()) {
-            for (int driver : trigger) {
-                if (transitions.get(driver)) {
-                    register(drivers, driver, wiring.levelOfTransition(driver), reader);
-                }
+        for (List<Integer> trigger : wiring.transition(transition).neededTriggers()) {
+            for (List<Integer> group : byLevel(trigger)) {
+                register(drivers, group, wiring.levelOfTransition(group.getFirst()), reader);
             }
         }
         for (Transition.Test test : wiring.transition(transition).tests()) {

@@ -56,10 +56,10 @@ final class JointMove {
     }
 
     /** Steps as a relation of the highest level that they change or test. */
-    record Steps(int top, Relation relation) {}
+    record Anchored(int top, Relation relation) {}
 
     /** Returns the steps that start with any of these transitions. */
-    static Steps steps(Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters) {
+    static Anchored steps(Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters) {
         BitSet cone = wiring.cone(starters);
         BitSet support = wiring.support(cone);
         // A signal whose level the relation left out could take any value, so the relation starts at the first of them.
@@ -73,7 +73,7 @@ final class JointMove {
                                 level, _ -> localPart(wiring.levels().get(level), cone)));
         int lastStart =
                 starters.stream().mapToInt(wiring::levelOfTransition).max().orElseThrow();
-        return new Steps(
+        return new Anchored(
                 top,
                 new JointMove(wiring, relations, constraints, cone, support, moves, lastStart)
                         .at(new Position(top, Constraints.TRUE, false)));

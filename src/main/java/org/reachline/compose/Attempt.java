@@ -21,7 +21,6 @@ import org.reachline.task.Work;
 final class Attempt {
     private static final BigInteger MAX_REPORTED = BigInteger.valueOf(Long.MAX_VALUE);
 
-    private final Consumer<Attempt> poll;
     private final Workshop workshop;
     private final Meter meter;
     private @Nullable Reachability searching;
@@ -32,8 +31,10 @@ final class Attempt {
     /** {@code poll} is called about every millisecond, and may block or throw. */
     Attempt(Workshop workshop, Consumer<Attempt> poll) {
         this.workshop = workshop;
-        this.poll = poll;
-        meter = new Meter(workshop.pools(), this::poll);
+        meter = new Meter(workshop.pools(), () -> {
+            estimateIfDue();
+            poll.accept(this);
+        });
     }
 
     /** Returns the work since the search for reachable moments began. */
@@ -50,9 +51,9 @@ final class Attempt {
         return statesKnown;
     }
 
-    /** Whether it is looking for the reachable moments, which is where the order of levels can go badly wrong. */
+    /** Whether it is looking for the reachable moments, which is where the order of levels can go badly wrong, and can tell how far it is. */
     boolean searching() {
-        return searching != null;
+        return searching != null && !meter.inUpkeep();
     }
 
     /** Returns an outcome whose work holds only the explored states. */
@@ -79,11 +80,10 @@ final class Attempt {
         }
     }
 
-    private void poll() {
-        if (searching != null && meter.work() >= nextEstimate) {
-            estimate(searching);
+    private void estimateIfDue() {
+        if (searching() && meter.work() >= nextEstimate) {
+            estimate(requireNonNull(searching));
         }
-        poll.accept(this);
     }
 
     private void estimate(Reachability reachability) {

@@ -2,8 +2,12 @@ package org.reachline.space;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What a component does in one step or one unit of time, and under which inputs.
@@ -23,24 +27,51 @@ public record Action(Kind kind, List<Integer> fired, List<Literal> needs, List<L
         WAIT
     }
 
+    /** The hash that lists have by themselves is the same for very many sets of small numbers. */
+    @Override
+    public int hashCode() {
+        int hash = Objects.hash(kind.ordinal(), needs, unless);
+        for (int transition : fired) {
+            hash = (hash + transition) * 0x9E3779B9;
+        }
+        return hash;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Action that
+                && kind == that.kind
+                && fired.equals(that.fired)
+                && needs.equals(that.needs)
+                && unless.equals(that.unless);
+    }
+
     /** Returns the action with its guard in a normal form, or nothing if the guard plainly never holds. */
     static Optional<Action> of(
             Kind kind, List<Integer> fired, Collection<Literal> needs, Collection<List<Literal>> unless) {
         List<List<Literal>> open = new ArrayList<>();
         for (List<Literal> literals : unless) {
-            if (literals.stream().noneMatch(literal -> needs.contains(literal.negated()))) {
-                List<Literal> rest = literals.stream()
-                        .filter(literal -> !needs.contains(literal))
-                        .toList();
+            List<Literal> rest = new ArrayList<>();
+            boolean possible = true;
+            for (Literal literal : literals) {
+                possible &= !needs.contains(literal.negated());
+                if (!needs.contains(literal)) {
+                    rest.add(literal);
+                }
+            }
+            if (possible) {
                 if (rest.isEmpty()) {
                     return Optional.empty();
                 }
                 if (!open.contains(rest)) {
-                    open.add(rest);
+                    open.add(List.copyOf(rest));
                 }
             }
         }
-        List<Literal> sorted = needs.stream().distinct().sorted(Literal.ORDER).toList();
-        return Optional.of(new Action(kind, fired.stream().sorted().toList(), sorted, List.copyOf(open)));
+        Set<Literal> sortedNeeds = new TreeSet<>(Literal.ORDER);
+        sortedNeeds.addAll(needs);
+        List<Integer> sortedFired = new ArrayList<>(fired);
+        Collections.sort(sortedFired);
+        return Optional.of(new Action(kind, List.copyOf(sortedFired), List.copyOf(sortedNeeds), List.copyOf(open)));
     }
 }

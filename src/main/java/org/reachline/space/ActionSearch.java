@@ -1,11 +1,13 @@
 package org.reachline.space;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
+import org.reachline.model.Transition;
 import org.reachline.space.LocalTransition.Trigger;
 
 /**
@@ -22,6 +24,10 @@ final class ActionSearch {
     private final List<Literal> needs = new ArrayList<>();
     private final List<Rival> rivals = new ArrayList<>();
     private final List<Action> found = new ArrayList<>();
+
+    /** The positions of the candidates whose tokens a later one could take away. */
+    private final BitSet contested = new BitSet();
+
     private int starters;
     private int decisions;
 
@@ -33,6 +39,16 @@ final class ActionSearch {
         this.net = net;
         this.candidates = candidates;
         this.tokensLeft = state.marking().clone();
+        BitSet takenLater = new BitSet();
+        for (int position = candidates.size() - 1; position >= 0; position--) {
+            for (Transition.Take take :
+                    net.transitions().get(candidates.get(position)).takes()) {
+                if (takenLater.get(take.place())) {
+                    contested.set(position);
+                }
+                takenLater.set(take.place());
+            }
+        }
     }
 
     List<Action> actions() {
@@ -52,17 +68,19 @@ final class ActionSearch {
             if (literals.isPresent()) {
                 include(next, transition, literals.get());
                 if (!transition.spontaneous()) {
-                    rivals.add(new Rival(transition, literals.get(), contested(next, transition)));
+                    rivals.add(new Rival(transition, literals.get(), contested.get(next)));
                     decideIfViable(next + 1);
                     rivals.removeLast();
                     return;
                 }
             }
         }
-        List<List<Literal>> unless = rivals.stream()
-                .filter(rival -> fits(rival.transition()))
-                .map(Rival::literals)
-                .toList();
+        List<List<Literal>> unless = new ArrayList<>();
+        for (Rival rival : rivals) {
+            if (fits(rival.transition())) {
+                unless.add(rival.literals());
+            }
+        }
         Action.of(starters > 0 ? Action.Kind.START : Action.Kind.REACT, fired, needs, unless)
                 .ifPresent(found::add);
     }
@@ -100,18 +118,20 @@ final class ActionSearch {
                 literals.add(new Literal(trigger.input(), true));
             }
         }
-        boolean contradicts = literals.stream().anyMatch(literal -> needs.contains(literal.negated()));
-        return contradicts ? Optional.empty() : Optional.of(literals);
+        for (Literal literal : literals) {
+            if (needs.contains(literal.negated())) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(literals);
     }
 
     private boolean fits(LocalTransition transition) {
-        return transition.takes().stream().allMatch(take -> tokensLeft[take.place()] >= take.weight());
-    }
-
-    /** Whether a later candidate could take this transition's tokens away. */
-    private boolean contested(int position, LocalTransition transition) {
-        return candidates.subList(position + 1, candidates.size()).stream()
-                .flatMap(later -> net.transitions().get(later).takes().stream())
-                .anyMatch(other -> transition.takes().stream().anyMatch(take -> take.place() == other.place()));
+        for (Transition.Take take : transition.takes()) {
+            if (tokensLeft[take.place()] < take.weight()) {
+                return false;
+            }
+        }
+        return true;
     }
 }

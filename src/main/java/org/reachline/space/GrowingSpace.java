@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
@@ -74,10 +75,12 @@ public final class GrowingSpace {
             return stored(number, action -> action.kind() != Action.Kind.WAIT && within(action, possible));
         }
         State state = states.get(number);
-        List<Integer> candidates = driversFirst.stream()
-                .filter(index ->
-                        possible.get(index) && net.transitions().get(index).enabled(state))
-                .toList();
+        List<Integer> candidates = new ArrayList<>();
+        for (int index : driversFirst) {
+            if (possible.get(index) && net.transitions().get(index).enabled(state)) {
+                candidates.add(index);
+            }
+        }
         List<Action> found = new ActionSearch(net, state, candidates).actions();
         int[] moves = new int[2 * found.size()];
         for (int index = 0; index < found.size(); index++) {
@@ -113,7 +116,7 @@ public final class GrowingSpace {
     }
 
     /** Lists every state and move, or throws {@link SpaceLimitException} past either limit. */
-    Space complete(int maxStates, long maxMoves) {
+    Space complete(int maxStates, long maxMoves, IntConsumer progress) {
         BitSet all = new BitSet();
         all.set(0, net.transitions().size());
         List<int[]> moves = new ArrayList<>();
@@ -121,6 +124,7 @@ public final class GrowingSpace {
         for (int number = 0; number < states.size(); number++) {
             moves.add(Ints.concat(steps(number, all), tick(number)));
             moveCount += moves.getLast().length / 2;
+            progress.accept(moves.getLast().length / 2);
             if (states.size() > maxStates || moveCount > maxMoves) {
                 throw new SpaceLimitException("a component is too large alone");
             }

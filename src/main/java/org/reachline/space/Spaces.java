@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.reachline.store.Store;
 
 /**
@@ -32,13 +33,18 @@ public final class Spaces {
 
     /** Returns the component's complete space, or nothing if that has too many states or moves. */
     public Optional<Found> find(Component component, int maxStates) {
+        return find(component, maxStates, _ -> {});
+    }
+
+    /** Also tells the number of moves of each state that it has to work out. The listener may block or throw. */
+    public Optional<Found> find(Component component, int maxStates, IntConsumer progress) {
         LocalNet net = component.net();
         int limit = Math.min(
                 maxStates, MAX_PLACES_TIMES_STATES / Math.max(1, net.tokens().size()));
         Optional<Survey> known = Optional.ofNullable(recent.getIfPresent(net))
                 .or(() -> store.get(SpaceFormat.key(net)).map(bytes -> SpaceFormat.read(bytes, net)))
                 .filter(survey -> survey.settles(limit));
-        Survey survey = known.orElseGet(() -> Survey.of(component, limit));
+        Survey survey = known.orElseGet(() -> Survey.of(component, limit, progress));
         if (known.isEmpty()) {
             store.put(SpaceFormat.key(net), SpaceFormat.write(survey));
         }

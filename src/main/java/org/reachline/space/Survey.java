@@ -1,15 +1,17 @@
 package org.reachline.space;
 
 import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /** What came of building a space under a limit: the complete space, or the knowledge that it is too large. */
 record Survey(int maxStates, Optional<Space> space) {
     private static final int MOVES_PER_STATE = 16;
 
-    static Survey of(Component component, int maxStates) {
+    static Survey of(Component component, int maxStates, IntConsumer progress) {
         try {
             return new Survey(
-                    maxStates, Optional.of(new GrowingSpace(component).complete(maxStates, maxMoves(maxStates))));
+                    maxStates,
+                    Optional.of(new GrowingSpace(component).complete(maxStates, maxMoves(maxStates), progress)));
         } catch (SpaceLimitException _) {
             return new Survey(maxStates, Optional.empty());
         }

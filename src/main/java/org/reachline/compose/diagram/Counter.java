@@ -46,6 +46,7 @@ public final class Counter {
         long sum = forest.cache.getLong(counting, set);
         if (sum == ResultCache.MISSING) {
             Nodes nodes = forest.nodes;
+            forest.meter.upkeep(nodes.width(set));
             sum = 0;
             for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
                 sum = add(sum, count(nodes.child(edge)));

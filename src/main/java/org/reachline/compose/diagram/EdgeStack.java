@@ -33,6 +33,15 @@ final class EdgeStack {
         return nodes.make(cells, base, top);
     }
 
+    /** Frees the room of the edges from {@code base} up to {@code top} if they are exactly this node's. */
+    boolean popIfEqual(int base, int top, Nodes nodes, int node) {
+        boolean equal = nodes.hasEdges(node, cells, base, top);
+        if (equal) {
+            size = base;
+        }
+        return equal;
+    }
+
     /** Makes the node of a builder's edges, and empties the builder. */
     int drain(NodeBuilder builder, Nodes nodes) {
         int base = push(builder.width());

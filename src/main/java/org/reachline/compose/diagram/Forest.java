@@ -194,7 +194,11 @@ public final class Forest {
             }
             top = stack.put(top, Math.min(leftValue, rightValue), child);
         }
-        return cache.put(union, left, right, stack.pop(base, top, nodes));
+        // Near a fixed point most unions add nothing, and comparing is cheaper than a look-up among all nodes.
+        int result = stack.popIfEqual(base, top, nodes, left)
+                ? left
+                : stack.popIfEqual(base, top, nodes, right) ? right : stack.pop(base, top, nodes);
+        return cache.put(union, left, right, result);
     }
 
     private int filter(int operation, int left, int right) {
@@ -231,6 +235,7 @@ public final class Forest {
         if (old.width(node) < 0) {
             return -old.width(node);
         }
+        meter.upkeep(old.width(node));
         int base = stack.push(old.width(node));
         int top = base;
         for (int edge = Nodes.first(node), end = old.end(node); edge < end; edge += 2) {

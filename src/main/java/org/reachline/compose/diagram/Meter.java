@@ -14,10 +14,12 @@ public final class Meter implements AutoCloseable {
     private final Runnable poll;
     private long work;
     private long nextPoll = WORK_BETWEEN_POLLS;
+    private long upkeepSincePoll;
+    private boolean inUpkeep;
     private long usedBytes;
     private long reservedBytes;
 
-    /** Memory is reserved from each of the pools; {@code poll} runs about once a millisecond of work. */
+    /** Memory is reserved from each of the pools; {@code poll} runs about once a millisecond. */
     public Meter(List<MemoryPool> pools, Runnable poll) {
         this.pools = pools;
         this.poll = poll;
@@ -30,6 +32,25 @@ public final class Meter implements AutoCloseable {
             nextPoll = work + WORK_BETWEEN_POLLS;
             poll.run();
         }
+    }
+
+    /**
+     * Keeps the polls coming during work that no decision may depend on, such as building a space that might have been
+     * stored, and during which the diagrams may not be read, such as moving them.
+     */
+    public void upkeep(int units) {
+        upkeepSincePoll += units;
+        if (upkeepSincePoll >= WORK_BETWEEN_POLLS) {
+            upkeepSincePoll = 0;
+            inUpkeep = true;
+            poll.run();
+            inUpkeep = false;
+        }
+    }
+
+    /** Whether the poll under way comes from {@link #upkeep}, and so must leave the diagrams alone. */
+    public boolean inUpkeep() {
+        return inUpkeep;
     }
 
     public long work() {

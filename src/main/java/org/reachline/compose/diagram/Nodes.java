@@ -78,7 +78,7 @@ final class Nodes {
         int slot = hash & mask;
         for (long entry = table[slot]; entry != 0; entry = table[slot]) {
             int node = (int) entry;
-            if ((int) (entry >>> 32) == hash && Arrays.equals(cells, first(node), end(node), edges, from, to)) {
+            if ((int) (entry >>> 32) == hash && hasEdges(node, edges, from, to)) {
                 return node;
             }
             slot = (slot + 1) & mask;
@@ -89,6 +89,10 @@ final class Nodes {
             growTable();
         }
         return node;
+    }
+
+    boolean hasEdges(int node, int[] edges, int from, int to) {
+        return Arrays.equals(cells, first(node), end(node), edges, from, to);
     }
 
     /** Overwrites a node with its number in another store, for the rest of a collection. */
@@ -125,6 +129,7 @@ final class Nodes {
         int mask = table.length - 1;
         for (long entry : old) {
             if (entry != 0) {
+                meter.upkeep(1);
                 int slot = (int) (entry >>> 32) & mask;
                 while (table[slot] != 0) {
                     slot = (slot + 1) & mask;

@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relation between the vectors that start at one level. Its arcs for a value are worked out when first asked for.
+ * A relation between the vectors that start at one level. Its arcs for a value are worked out when first asked for,
+ * and again each time if they are too many to keep.
  * Each path of arcs down to {@link #IDENTITY} is one pair of the relation, and counts as one.
  */
 public final class Relation {
@@ -24,13 +26,15 @@ public final class Relation {
     private static final @Nullable Arc[] NOTHING_KNOWN = {};
 
     /** Leaves the rest of a vector as it is. */
-    public static final Relation IDENTITY = new Relation(0, value -> Arc.to(value, Relation.IDENTITY));
+    public static final Relation IDENTITY = new Relation(0, value -> Arc.to(value, Relation.IDENTITY), _ -> false);
 
     final int operations;
     private final IntFunction<Arc> rule;
+    private final Predicate<Arc> worthKeeping;
     private @Nullable Arc[] known = NOTHING_KNOWN;
 
-    Relation(int operations, IntFunction<Arc> rule) {
+    Relation(int operations, IntFunction<Arc> rule, Predicate<Arc> worthKeeping) {
+        this.worthKeeping = worthKeeping;
         this.operations = operations;
         this.rule = rule;
     }
@@ -46,7 +50,9 @@ public final class Relation {
             known = Arrays.copyOf(known, value + value / 2 + 2);
         }
         Arc arcs = rule.apply(value);
-        known[value] = arcs;
+        if (worthKeeping.test(arcs)) {
+            known[value] = arcs;
+        }
         return arcs;
     }
 }

@@ -13,6 +13,11 @@ public final class Relations implements AutoCloseable {
     private static final int BYTES_PER_ARC = 32;
     private static final int WORK_PER_VALUE = 8;
 
+    /** Lists of more arcs are kept only while relations are small. Concurrent firing can give a value thousands. */
+    private static final int MAX_ARCS_ALWAYS_KEPT = 64;
+
+    private static final long SMALL_BYTES = 64 << 20;
+
     private final Forest forest;
     private long bytes;
 
@@ -24,7 +29,7 @@ public final class Relations implements AutoCloseable {
     public Relation of(IntFunction<Arc> rule) {
         charge(BYTES_PER_RELATION);
         forest.meter.spend(WORK_PER_VALUE);
-        return new Relation(forest.cache.newOperations(Relation.OPERATIONS), new MeteredRule(rule));
+        return new Relation(forest.cache.newOperations(Relation.OPERATIONS), new MeteredRule(rule), this::keep);
     }
 
     /** Returns the relation that leaves the first value alone. */
@@ -97,6 +102,19 @@ public final class Relations implements AutoCloseable {
                 }));
     }
 
+    private boolean keep(Arc arcs) {
+        int count = 0;
+        for (Arc arc = arcs; arc != Arc.END; arc = arc.next) {
+            count++;
+        }
+        forest.meter.spend(WORK_PER_VALUE + count);
+        boolean kept = count <= MAX_ARCS_ALWAYS_KEPT || bytes < SMALL_BYTES;
+        if (kept) {
+            charge((long) BYTES_PER_ARC * count);
+        }
+        return kept;
+    }
+
     private void charge(long more) {
         forest.meter.allocate(more);
         bytes += more;
@@ -112,15 +130,9 @@ public final class Relations implements AutoCloseable {
 
         @Override
         public Arc apply(int value) {
-            Arc arcs = rule.apply(value);
-            int count = 0;
-            for (Arc arc = arcs; arc != Arc.END; arc = arc.next) {
-                count++;
-            }
-            charge((long) BYTES_PER_ARC * count + (long) Long.BYTES * Math.max(0, value - highestValue));
+            charge((long) Long.BYTES * Math.max(0, value - highestValue));
             highestValue = Math.max(highestValue, value);
-            forest.meter.spend(WORK_PER_VALUE + count);
-            return arcs;
+            return rule.apply(value);
         }
     }
 }

@@ -55,6 +55,7 @@ public final class Reshaping {
             return result;
         }
         Nodes nodes = forest.nodes;
+        forest.meter.spend(nodes.width(set));
         Carried next = carried.get(index);
         if (level < next.source()) {
             int rest = Forest.EMPTY;
@@ -85,6 +86,7 @@ public final class Reshaping {
             return known;
         }
         Nodes nodes = forest.nodes;
+        forest.meter.spend(nodes.width(set));
         Carried next = carried.get(index);
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {

@@ -7,7 +7,7 @@ final class ResultCache {
     static final int MISSING = -1;
 
     private static final int INITIAL_BITS = 12;
-    private static final int MAX_BITS = 22;
+    private static final int MAX_BITS = 21;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     private final Meter meter;
@@ -76,6 +76,7 @@ final class ResultCache {
             entries = new long[2 * old.length];
             shift--;
             for (int slot = 0; slot < entries.length; slot += 2) {
+                meter.upkeep(1);
                 entries[slot] = old[slot / 4 * 2];
                 entries[slot + 1] = old[slot / 4 * 2 + 1];
             }

@@ -67,6 +67,7 @@ public final class Saturation {
             return known;
         }
         Nodes nodes = forest.nodes;
+        forest.meter.spend(nodes.width(set));
         Relation relation = closed.startingAt(level);
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {

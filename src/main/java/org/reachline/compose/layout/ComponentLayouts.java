@@ -87,8 +87,10 @@ final class ComponentLayouts {
         List<Part> parts = new ArrayList<>();
         for (Site site : family) {
             Component component = cut(site.configuration(), List.of(site.instance()));
-            Optional<Spaces.Found> found =
-                    spaces.find(component, basic ? grain.maxBasicStates() : grain.maxCompositeStates());
+            Optional<Spaces.Found> found = spaces.find(
+                    component,
+                    basic ? grain.maxBasicStates() : grain.maxCompositeStates(),
+                    moves -> meter.upkeep(ComponentLevel.WORK_PER_NEW_MOVE * moves));
             meter.spend(WORK_PER_LOOK_UP);
             if (found.isEmpty() && !basic) {
                 kinship.children(family).forEach(this::divide);

@@ -20,7 +20,8 @@ public final class ComponentLevel implements Level {
     private static final int BYTES_PER_STATE = 120;
     private static final int BYTES_PER_PLACE = Integer.BYTES + Long.BYTES;
     private static final int BYTES_PER_ACTION = 600;
-    private static final int WORK_PER_NEW_MOVE = 64;
+    static final int WORK_PER_NEW_MOVE = 64;
+    private static final int MAX_MOVES_LISTED_AGAIN = 32;
 
     private final Component component;
     private final GrowingSpace space;
@@ -30,8 +31,14 @@ public final class ComponentLevel implements Level {
     private final Map<List<Integer>, Integer> valuesByMarking = new HashMap<>();
     private final ValueMap firstWithMarking = new ValueMap(
             value -> valuesByMarking.computeIfAbsent(Ints.asList(state(value).marking()), _ -> value));
+
+    /** Long lists of moves, which take a quarter of the room here that they take in a relation. */
+    private final Map<Question, int[]> longLists = new HashMap<>();
+
     private int chargedStates;
     private int chargedActions;
+
+    private record Question(int value, BitSet possible) {}
 
     ComponentLevel(Component component, Optional<Spaces.Found> stored, TokenCeiling ceiling, Meter meter) {
         this.ceiling = ceiling;
@@ -53,13 +60,22 @@ public final class ComponentLevel implements Level {
         return space.action(number);
     }
 
-    /** See {@link GrowingSpace#steps}. */
+    /** See {@link GrowingSpace#steps}. Neither the set nor the result may be changed. */
     public int[] steps(int value, BitSet possible) {
         for (int tokens : state(value).marking()) {
             ceiling.check(tokens);
         }
-        int[] steps = space.steps(value, possible);
-        charge();
+        Question question = new Question(value, possible);
+        int[] steps = longLists.get(question);
+        if (steps == null) {
+            steps = space.steps(value, possible);
+            charge();
+            meter.upkeep(WORK_PER_NEW_MOVE * steps.length / 2);
+            if (steps.length > 2 * MAX_MOVES_LISTED_AGAIN) {
+                meter.allocate(BYTES_PER_STATE + (long) Integer.BYTES * steps.length);
+                longLists.put(question, steps);
+            }
+        }
         return steps;
     }
 

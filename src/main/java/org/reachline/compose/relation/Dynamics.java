@@ -24,7 +24,8 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
             Configuration configuration, Rules rules, LevelLayout layout, Relations relations, Meter meter) {
         return switch (layout) {
             case LevelLayout.OfPlaces places -> {
-                Steps steps = Steps.of(new PlaceSteps(places.levels(), relations).byLevel(places.transitions()), relations);
+                Steps steps =
+                        Steps.of(new PlaceSteps(places.levels(), relations).byLevel(places.transitions()), relations);
                 yield new Dynamics(steps.byLevel(), steps.whole(), relations.union(List.of()), Relation.IDENTITY);
             }
             case LevelLayout.OfComponents components ->

@@ -2,12 +2,14 @@ package org.reachline.compose.relation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
@@ -28,7 +30,9 @@ final class JointMove {
     private final LocalMoves moves;
     private final int lastStart;
     private final Map<Position, Relation> positions = new HashMap<>();
-    private final Map<Integer, Map<Integer, Effect>> effects = new HashMap<>();
+
+    /** For each level, the effects of its actions by their numbers, as far as they are known. */
+    private final Map<Integer, List<@Nullable Effect>> effects = new HashMap<>();
 
     private interface LocalMoves {
         int[] of(int level, int value);
@@ -136,13 +140,20 @@ final class JointMove {
     }
 
     private Effect effect(int level, int number) {
-        return effects.computeIfAbsent(level, _ -> new HashMap<>()).computeIfAbsent(number, _ -> {
+        List<@Nullable Effect> known = effects.computeIfAbsent(level, _ -> new ArrayList<>());
+        while (known.size() <= number) {
+            known.add(null);
+        }
+        Effect effect = known.get(number);
+        if (effect == null) {
             ComponentLevel owner = wiring.levels().get(level);
             Action action = owner.action(number);
             List<Integer> fired = action.fired().stream()
                     .map(owner.component().transitions()::get)
                     .toList();
-            return new Effect(signals.ofAction(level, action), action.kind() == Action.Kind.START, fired);
-        });
+            effect = new Effect(signals.ofAction(level, action), action.kind() == Action.Kind.START, fired);
+            known.set(number, effect);
+        }
+        return effect;
     }
 }

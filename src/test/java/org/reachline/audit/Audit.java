@@ -1,5 +1,6 @@
 package org.reachline.audit;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -46,6 +47,9 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--faults", description = "For run.")
     private int faults = 200;
 
+    @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "For run: ${COMPLETION-CANDIDATES}.")
+    private List<Fault> only = List.of();
+
     @Option(names = "--nodes", description = "For run: at least 4. From 8 on, five are members.")
     private int nodes = 8;
 
@@ -84,11 +88,14 @@ public final class Audit implements Callable<Integer> {
                 yield 0;
             }
             case JUDGE -> judge(trial, List.of());
-            case RUN ->
-                judge(
-                        trial,
-                        trial.recordUnderFaults(
-                                isolated ? new Machines.Isolated() : new Machines.Shared(), nodes, faults));
+            case RUN -> {
+                Machines machines = isolated ? new Machines.Isolated() : new Machines.Shared();
+                List<Fault> kinds = Fault.possibleOn(machines).stream()
+                        .filter(fault -> only.isEmpty() || only.contains(fault))
+                        .toList();
+                checkArgument(!kinds.isEmpty(), "None of these faults can be done here");
+                yield judge(trial, trial.recordUnderFaults(machines, nodes, kinds, faults));
+            }
         };
     }
 

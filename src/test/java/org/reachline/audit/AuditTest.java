@@ -42,7 +42,8 @@ class AuditTest {
                 Workload.generate(REACHLINE, folder.resolve("workload"), new Workload.Size(3, 10_000, 100_000), SEED);
         trial = new Trial(REACHLINE, workload, folder, SEED);
         Machines machines = new Machines.Shared();
-        stalls = trial.recordUnderFaults(machines, 4, Fault.possibleOn(machines).size());
+        List<Fault> kinds = Fault.possibleOn(machines);
+        stalls = trial.recordUnderFaults(machines, 4, kinds, kinds.size());
         record = trial.readRecord();
     }
 

@@ -56,6 +56,10 @@ final class Clients implements AutoCloseable {
         repeat("hasty", THINKING, (submissions, random) -> cancelSoon(submissions.revision(), random));
         repeat("script", Duration.ofSeconds(5), (submissions, _) -> submitByCommand(submissions.revision()));
         repeat("reader", RETRY_PAUSE, (_, random) -> readAgain(random));
+        repeat(
+                Submission.BULKY_OWNER,
+                Duration.ofSeconds(10),
+                (submissions, random) -> follow(submissions.revision(), random));
     }
 
     /**

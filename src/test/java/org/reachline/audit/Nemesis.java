@@ -27,6 +27,7 @@ final class Nemesis {
 
     private final Cluster cluster;
     private final Machines machines;
+    private final List<Fault> kinds;
     private final FaultLog log;
     private final Injector injector;
     private final Random schedule;
@@ -34,9 +35,10 @@ final class Nemesis {
     private final List<Breach> breaches = new ArrayList<>();
     private Node leader;
 
-    Nemesis(Cluster cluster, Machines machines, FaultLog log, long seed) {
+    Nemesis(Cluster cluster, Machines machines, List<Fault> kinds, FaultLog log, long seed) {
         this.cluster = cluster;
         this.machines = machines;
+        this.kinds = kinds;
         this.log = log;
         this.injector = new Injector(cluster, machines, log);
         this.schedule = new Random(seed);
@@ -78,9 +80,9 @@ final class Nemesis {
         return count;
     }
 
-    private Fault upcoming() throws IOException, InterruptedException {
+    private Fault upcoming() {
         if (deck.isEmpty()) {
-            var faults = new ArrayList<>(Fault.possibleOn(machines));
+            var faults = new ArrayList<>(kinds);
             Collections.shuffle(faults, schedule);
             deck.addAll(faults);
         }

@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.reachline.audit.Exchange.Kind;
 
 /** Sends single requests, and appends each with its reply to the record. Thread-safe. */
 final class Recorder {
     private static final int MOST_LISTED_JOBS = 5000;
+
+    private static final int BULK_BYTES = 1 << 20;
 
     private final Api api;
     private final Command submitCommand;
@@ -35,10 +38,20 @@ final class Recorder {
                 .put("key", submission.label())
                 .put("model", submission.label())
                 .put("owner", submission.owner());
-        body.putPOJO("options", submission.options()).set("sources", workload.sources(submission.model()));
+        body.putPOJO("options", submission.options()).set("sources", sources(submission));
         long sent = System.nanoTime();
         Api.Reply reply = api.post(member, "jobs", body.toString());
         return append(Kind.SUBMIT, submission, reply.body().path("job").asText(), member, sent, reply);
+    }
+
+    private ObjectNode sources(Submission submission) throws IOException {
+        ObjectNode sources = workload.sources(submission.model()).deepCopy();
+        if (submission.owner().equals(Submission.BULKY_OWNER)) {
+            byte[] noise = new byte[BULK_BYTES];
+            new SplittableRandom(submission.label().hashCode()).nextBytes(noise);
+            sources.withObject("files").put("unused", noise);
+        }
+        return sources;
     }
 
     /** Submits through the product's own client, which picks members and repeats the request by itself. */

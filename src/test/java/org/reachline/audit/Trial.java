@@ -16,12 +16,12 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
     }
 
     /** Records clients on a cluster of this machine's processes, and returns what the nemesis holds against it. */
-    List<Breach> recordUnderFaults(Machines machines, int nodes, int faults)
+    List<Breach> recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int faults)
             throws IOException, InterruptedException, ExecutionException {
         Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
         var breaches = new ArrayList<Breach>();
         try (var cluster = new Cluster(reachline, machines, nodes, connectionFile)) {
-            var nemesis = new Nemesis(cluster, machines, new FaultLog(folder.resolve("faults.log")), seed);
+            var nemesis = new Nemesis(cluster, machines, kinds, new FaultLog(folder.resolve("faults.log")), seed);
             nemesis.startCluster();
             recordClients(connectionFile, () -> breaches.addAll(nemesis.inject(faults)));
         }

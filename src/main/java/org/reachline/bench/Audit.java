@@ -37,7 +37,7 @@ public final class Audit {
 
     void unanswered(String model, CheckRun.Unanswered job) {
         missing++;
-        out.println(model + ": " + job.cause());
+        out.println(model + ": " + job.status() + ": " + job.error());
     }
 
     String describe() {

@@ -8,6 +8,8 @@ import org.reachline.check.JobWork;
 
 /** The results of one {@code check} command, in the order of its models. */
 record CheckRun(List<Job> jobs, Usage usage) {
+    static final String INVALID = "invalid";
+
     /** One model's result. */
     sealed interface Job {}
 
@@ -15,7 +17,11 @@ record CheckRun(List<Job> jobs, Usage usage) {
     record Answered(ComparedAnswer answer, JobWork work, double printedSeconds) implements Job {}
 
     /** Any status but {@code complete}. */
-    record Unanswered(String cause) implements Job {}
+    record Unanswered(String status, String error) implements Job {
+        boolean isInvalid() {
+            return status.equals(INVALID);
+        }
+    }
 
     static CheckRun parse(TimedRun run, Usage usage) throws IOException {
         List<Job> jobs = new ArrayList<>();
@@ -28,10 +34,15 @@ record CheckRun(List<Job> jobs, Usage usage) {
                                     ComparedAnswer.JSON.treeToValue(result, ComparedAnswer.class),
                                     ComparedAnswer.JSON.treeToValue(result.get("work"), JobWork.class),
                                     line.seconds())
-                            : new Unanswered(
-                                    status + ": " + result.path("error").asText()));
+                            : new Unanswered(status, result.path("error").asText()));
         }
         return new CheckRun(jobs, usage);
+    }
+
+    long invalid() {
+        return jobs.stream()
+                .filter(job -> job instanceof Unanswered unanswered && unanswered.isInvalid())
+                .count();
     }
 
     List<Answered> answered() {

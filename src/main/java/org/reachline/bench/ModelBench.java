@@ -73,7 +73,7 @@ public final class ModelBench {
 
     private void compare(ComparedAnswer answer, Optional<Ltsmin> peer) throws IOException {
         List<Boolean> agreements = new ArrayList<>();
-        saved.find(name).ifPresent(expected -> agreements.add(answer.agreesWith(expected)));
+        saved.agreement(name, answer).ifPresent(agreements::add);
         if (peer.isPresent()) {
             Ltsmin.Run run = peer.get().explore(model, answer.states().longValueExact());
             out.println(peer.get().name() + ": " + run.usage().describe());

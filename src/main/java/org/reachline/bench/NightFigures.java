@@ -1,6 +1,7 @@
 package org.reachline.bench;
 
 import com.google.common.math.Quantiles;
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -9,11 +10,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.reachline.bench.CheckRun.Answered;
 import org.reachline.check.JobWork;
-import org.reachline.generate.NightManifest;
-import org.reachline.generate.plant.LineClass;
+import org.reachline.generate.family.LineClass;
 
 /** What the answered revisions of a night add up to. */
-record NightFigures(List<Answered> revisions, NightManifest manifest) {
+record NightFigures(List<Answered> revisions, NightFolder night) {
     List<String> describe() {
         return revisions.isEmpty() ? List.of() : List.of(times(), firstCounterexample(), states(), work());
     }
@@ -24,9 +24,11 @@ record NightFigures(List<Answered> revisions, NightManifest manifest) {
                 .toArray();
         return String.format(
                 Locale.ROOT,
-                "a revision: median %.2f s, p95 %.2f s",
+                "a revision: median %.2f s, p95 %.2f s, p99 %.2f s, longest %.2f s",
                 Quantiles.median().compute(seconds),
-                Quantiles.percentiles().index(95).compute(seconds));
+                Quantiles.percentiles().index(95).compute(seconds),
+                Quantiles.percentiles().index(99).compute(seconds),
+                Doubles.max(seconds));
     }
 
     private String firstCounterexample() {
@@ -51,17 +53,18 @@ record NightFigures(List<Answered> revisions, NightManifest manifest) {
         Map<LineClass, Double> byClass = new TreeMap<>();
         for (Answered revision : revisions) {
             for (ComparedAnswer.Verdict verdict : revision.answer().configurations()) {
-                manifest.classOf(verdict.name())
+                night.classOf(verdict.name())
                         .ifPresent(lineClass ->
                                 byClass.merge(lineClass, verdict.states().doubleValue(), Double::sum));
             }
         }
-        double total =
-                byClass.values().stream().mapToDouble(Double::doubleValue).sum();
+        double total = revisions.stream()
+                .mapToDouble(revision -> revision.answer().states().doubleValue())
+                .sum();
         return byClass.entrySet().stream()
-                .map(entry ->
-                        String.format(Locale.ROOT, "%s %.0f%%", entry.getKey().label(), 100 * entry.getValue() / total))
-                .collect(Collectors.joining(", ", String.format(Locale.ROOT, "%.3g states: ", total), ""));
+                .map(entry -> String.format(
+                        Locale.ROOT, ", %s %.0f%%", entry.getKey().label(), 100 * entry.getValue() / total))
+                .collect(Collectors.joining("", String.format(Locale.ROOT, "%.3g states", total), ""));
     }
 
     private String work() {

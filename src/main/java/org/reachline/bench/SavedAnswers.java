@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public final class SavedAnswers {
     private static final int VERSION = 1;
 
     private final Map<String, ComparedAnswer> byModel = new HashMap<>();
+    private final Set<String> invalid = new HashSet<>();
     private final @Nullable Path saveTo;
 
     private SavedAnswers(@Nullable Path saveTo) {
@@ -43,9 +46,23 @@ public final class SavedAnswers {
             if (saved.hasNonNull("states")) {
                 answers.byModel.putIfAbsent(
                         saved.path("model").asText(), ComparedAnswer.JSON.treeToValue(saved, ComparedAnswer.class));
+            } else if (saved.path("status").asText().equals(CheckRun.INVALID)) {
+                answers.invalid.add(saved.path("model").asText());
             }
         }
         return answers;
+    }
+
+    /** Tells whether the answer is the saved one, or nothing if none was saved for the model. */
+    Optional<Boolean> agreement(String model, ComparedAnswer answer) {
+        return find(model)
+                .map(answer::agreesWith)
+                .or(() -> invalid.contains(model) ? Optional.of(false) : Optional.empty());
+    }
+
+    /** Tells whether the model was saved as invalid, or nothing if nothing was saved for it. */
+    Optional<Boolean> isInvalid(String model) {
+        return has(model) ? Optional.of(invalid.contains(model)) : Optional.empty();
     }
 
     Optional<ComparedAnswer> find(String model) {
@@ -54,14 +71,31 @@ public final class SavedAnswers {
 
     /** Saves the answer if saving is on and there is none for this model yet. */
     void offer(String model, ComparedAnswer answer, String source) throws IOException {
-        if (saveTo != null && byModel.putIfAbsent(model, answer) == null) {
-            ObjectNode line = ComparedAnswer.JSON
-                    .createObjectNode()
-                    .put("version", VERSION)
-                    .put("model", model)
-                    .put("source", source);
-            line.setAll(ComparedAnswer.JSON.<ObjectNode>valueToTree(answer));
-            Files.writeString(saveTo, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        if (saveTo != null && !has(model)) {
+            byModel.put(model, answer);
+            append(saveTo, model, source, ComparedAnswer.JSON.valueToTree(answer));
         }
+    }
+
+    /** Saves that the model is invalid, on the same terms. */
+    void offerInvalid(String model, String source) throws IOException {
+        if (saveTo != null && !has(model)) {
+            invalid.add(model);
+            append(saveTo, model, source, ComparedAnswer.JSON.createObjectNode().put("status", CheckRun.INVALID));
+        }
+    }
+
+    private boolean has(String model) {
+        return byModel.containsKey(model) || invalid.contains(model);
+    }
+
+    private static void append(Path file, String model, String source, ObjectNode result) throws IOException {
+        ObjectNode line = ComparedAnswer.JSON
+                .createObjectNode()
+                .put("version", VERSION)
+                .put("model", model)
+                .put("source", source);
+        line.setAll(result);
+        Files.writeString(file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 }

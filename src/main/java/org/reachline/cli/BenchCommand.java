@@ -17,7 +17,7 @@ import org.reachline.bench.NightBench;
 import org.reachline.bench.SavedAnswers;
 import org.reachline.bench.Setup;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.generate.plant.LineClass;
+import org.reachline.generate.family.LineClass;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -92,7 +92,7 @@ final class BenchCommand {
         }
     }
 
-    @Command(name = "night", description = "Time a night that 'generate night' wrote.")
+    @Command(name = "night", description = "Time a night of revisions, such as 'generate night' writes.")
     int night(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(

@@ -1,18 +1,18 @@
 package org.reachline.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.FormatMethod;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.CountConverter;
 import org.reachline.generate.Generator;
-import org.reachline.generate.LineBrief;
-import org.reachline.generate.NightManifest;
-import org.reachline.generate.plant.LineClass;
-import org.reachline.generate.plant.Pace;
-import org.reachline.generate.plant.RouteShape;
-import org.reachline.generate.text.ModelFiles;
+import org.reachline.generate.family.Family;
+import org.reachline.generate.family.LineClass;
+import org.reachline.generate.night.NightManifest;
 import org.reachline.report.Printable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,23 +49,17 @@ final class GenerateCommand {
     /** The kind of line that is wanted. */
     static final class Shape {
         @Option(
+                names = "--family",
+                paramLabel = "FAMILY",
+                description = "transfer (the default), fifo, press, bonding, changeover, pallets, agv, rotary, safety, "
+                        + "supervisor, plating, plc, bottling or furnace.")
+        private @Nullable Family family;
+
+        @Option(
                 names = "--class",
                 paramLabel = "CLASS",
-                defaultValue = "loose",
-                description = "loose (the default), shared or slow.")
-        private LineClass lineClass;
-
-        @Option(
-                names = "--pace",
-                paramLabel = "PACE",
-                description = "untimed, short, long or windows. Default: one that fits the class.")
-        private @Nullable Pace pace;
-
-        @Option(
-                names = "--layout",
-                paramLabel = "LAYOUT",
-                description = "chain, robot, ring or reentrant. Default: one that fits the class.")
-        private @Nullable RouteShape layout;
+                description = "loose, shared or slow: the seed picks a family of that class.")
+        private @Nullable LineClass lineClass;
 
         @Option(
                 names = "--modes",
@@ -74,13 +68,13 @@ final class GenerateCommand {
                 description = "Configurations in a cycle of switches that keep their parts, 1 to 5. Default: 1.")
         private int modes;
 
-        LineBrief brief(long seed) {
-            int turn = Long.hashCode(seed);
-            return new LineBrief(
-                    "Line",
-                    pace == null ? lineClass.pace(turn) : pace,
-                    layout == null ? lineClass.layout(turn) : layout,
-                    modes);
+        Family family(long seed) {
+            if (lineClass == null) {
+                return family == null ? Family.TRANSFER : family;
+            }
+            checkArgument(family == null, "give --family or --class, not both");
+            List<Family> families = Family.of(lineClass);
+            return families.get(Math.floorMod(seed - 1, families.size()));
         }
     }
 
@@ -97,10 +91,10 @@ final class GenerateCommand {
             @Mixin Seed seed,
             @Mixin Output output)
             throws IOException {
-        for (NightManifest.Entry entry : Generator.line(shape.brief(seed.value), states, seed.value, output.folder)) {
-            note("%s: about %.2g states", entry.name(), (double) entry.states());
-        }
-        print(output.folder.resolve(ModelFiles.MAIN));
+        Family family = shape.family(seed.value);
+        Path model = Generator.line(family, states, shape.modes, seed.value, output.folder);
+        note("%s: about %.2g states", family.label(), (double) states);
+        print(model);
     }
 
     @Command(name = "night", description = "Write yesterday's model, a night of revisions and their manifest.")
@@ -110,8 +104,7 @@ final class GenerateCommand {
                             paramLabel = "N",
                             defaultValue = "1e8",
                             converter = CountConverter.class,
-                            description =
-                                    "Estimated states of the largest configuration. Default: 1e8; a full night has 2e9.")
+                            description = "Estimated states of the largest line. Default: 1e8; a full night has 2e9.")
                     long largest,
             @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.")
                     int revisions,
@@ -119,16 +112,16 @@ final class GenerateCommand {
             @Mixin Output output)
             throws IOException {
         NightManifest manifest = Generator.night(largest, revisions, seed.value, output.folder);
-        NightManifest.Totals totals = manifest.totals();
         note(
-                "%d revisions of %d configurations and a standby one: about %.2g states, %.0f%% of them in configurations that changed",
+                "%d revisions of %d lines, which have about %.2g states",
                 revisions,
-                manifest.configurations().size(),
-                (double) totals.states(),
-                100.0 * totals.changedStates() / totals.states());
+                manifest.lines().size(),
+                manifest.lines().stream()
+                        .mapToDouble(NightManifest.Entry::states)
+                        .sum());
         manifest.revisions()
                 .forEach(revision ->
-                        print(output.folder.resolve(revision.folder()).resolve(ModelFiles.MAIN)));
+                        print(output.folder.resolve(revision.folder()).resolve(NightManifest.MAIN)));
     }
 
     @Command(name = "deep", description = "Write a model whose state graph is deep and narrow.")
@@ -142,8 +135,7 @@ final class GenerateCommand {
                     long levels,
             @Mixin Output output)
             throws IOException {
-        Generator.deep(levels, output.folder);
-        print(output.folder.resolve(ModelFiles.MAIN));
+        print(Generator.deep(levels, output.folder));
     }
 
     private void print(Path model) {

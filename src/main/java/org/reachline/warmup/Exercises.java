@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.generate.Generator;
-import org.reachline.generate.LineBrief;
-import org.reachline.generate.plant.Pace;
-import org.reachline.generate.plant.RouteShape;
-import org.reachline.generate.text.ModelFiles;
+import org.reachline.generate.family.Family;
+import org.reachline.generate.night.NightManifest;
 import org.reachline.task.CheckOptions;
 
 /**
@@ -17,7 +15,7 @@ import org.reachline.task.CheckOptions;
 final class Exercises {
     private static final int NIGHTS = 2;
     private static final int REVISIONS = 8;
-    private static final long COMPOSED_STATES = 1_000_000;
+    private static final long NIGHT_STATES = 100_000;
 
     /** The code that runs once for each message is compiled only after some ten thousand of them. */
     private static final int EXPLORED_LINES = 24;
@@ -34,15 +32,7 @@ final class Exercises {
             CHECKPOINT_MILLIS);
 
     private static final List<RingNet> NETS = List.of(new RingNet(4, 4, 3), new RingNet(11, 3, 1));
-    private static final List<LineBrief> LINES = List.of(
-            new LineBrief("Line", Pace.SHORT, RouteShape.CHAIN, 1),
-            new LineBrief("Line", Pace.SHORT, RouteShape.ROBOT, 2),
-            new LineBrief("Line", Pace.UNTIMED, RouteShape.CHAIN, 1),
-            new LineBrief("Line", Pace.WINDOWS, RouteShape.CHAIN, 1),
-            new LineBrief("Line", Pace.SHORT, RouteShape.RING, 1),
-            new LineBrief("Line", Pace.LONG, RouteShape.CHAIN, 2),
-            new LineBrief("Line", Pace.SHORT, RouteShape.REENTRANT, 1),
-            new LineBrief("Line", Pace.SHORT, RouteShape.CHAIN, 3));
+    private static final List<Family> FAMILIES = List.of(Family.values());
 
     private Exercises() {}
 
@@ -57,18 +47,18 @@ final class Exercises {
 
     private static Exercise night(int seed) {
         return new Exercise(
-                folder -> Generator.night(COMPOSED_STATES, REVISIONS, seed, folder).revisions().stream()
-                        .map(revision -> folder.resolve(revision.folder(), ModelFiles.MAIN))
+                folder -> Generator.night(NIGHT_STATES, REVISIONS, seed, folder).revisions().stream()
+                        .map(revision -> folder.resolve(revision.folder(), NightManifest.MAIN))
                         .toList(),
                 CheckOptions.DEFAULT);
     }
 
-    private static Exercise line(int seed) {
+    /** The second time through the families, each line has a second mode. */
+    private static Exercise line(int number) {
+        Family family = FAMILIES.get(number % FAMILIES.size());
+        int modes = 1 + number / FAMILIES.size();
         return new Exercise(
-                folder -> {
-                    Generator.line(LINES.get(seed % LINES.size()), EXPLORED_STATES, seed, folder);
-                    return List.of(folder.resolve(ModelFiles.MAIN));
-                },
+                folder -> List.of(Generator.line(family, EXPLORED_STATES, modes, Family.COUNTED_SEED, folder)),
                 EXPLORE);
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,13 +9,14 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.bench.NightBench.Start;
 import org.reachline.generate.Generator;
-import org.reachline.generate.plant.LineClass;
+import org.reachline.generate.family.LineClass;
 import org.reachline.testing.Models;
 
 final class BenchTest {
@@ -49,6 +51,41 @@ final class BenchTest {
         assertThat(night(Start.COLD, List.of(LineClass.SHARED))).endsWith("2 right, 0 wrong, 0 unchecked, 0 missing");
     }
 
+    @Test
+    void aNightWithoutAManifestMayHaveInvalidRevisions() throws IOException {
+        writeNight(Models.PUSHER, Models.PUSHER, "module {");
+
+        assertThat(night(Start.COLD, List.of())).endsWith("0 right, 0 wrong, 2 unchecked, 0 missing");
+        assertThat(night(Start.WARM, List.of())).endsWith("2 right, 0 wrong, 1 unchecked, 0 missing");
+        assertThat(output.toString()).contains("median", "p99", "invalid revisions: 1");
+    }
+
+    @Test
+    void aRevisionIsWrongIfOnlyOneOfItsAnswersCallsItInvalid() throws IOException {
+        writeNight(Models.PUSHER, Models.PUSHER, "module {");
+        Files.writeString(folder.resolve("answers.jsonl"), """
+                {"model": "r001/main.tnces", "status": "invalid"}
+                {"model": "r002/main.tnces", "states": 8, "edges": 9, "deadlock": true}
+                """);
+
+        assertThat(night(Start.COLD, List.of())).endsWith("0 right, 2 wrong, 0 unchecked, 0 missing");
+    }
+
+    @Test
+    void anInvalidBaseIsAMissingAnswer() throws IOException {
+        writeNight("module {", Models.PUSHER, Models.PUSHER);
+
+        assertThat(night(Start.WARM, List.of())).endsWith("2 unchecked, 1 missing");
+    }
+
+    @Test
+    void aFileThatTheNightLacksIsRefused() throws IOException {
+        writeNight(Models.PUSHER, Models.PUSHER, Models.PUSHER);
+
+        assertThatThrownBy(() -> night(Start.COLD, List.of(LineClass.SLOW)))
+                .hasMessageEndingWith("only-slow.tnces does not exist");
+    }
+
     @ParameterizedTest
     @CsvSource({"8, 9, true, false", "7, 9, true, true", "8, 10, true, true", "8, 9, false, true"})
     void anAnswerIsWrongIfAnyFigureDiffers(int states, int edges, boolean deadlock, boolean wrong) throws IOException {
@@ -74,6 +111,13 @@ final class BenchTest {
 
         assertThat(audit.foundMissing()).isTrue();
         assertThat(lastLine()).isEqualTo("bad.tnces: answers: 0 right, 0 wrong, 0 unchecked, 1 missing");
+    }
+
+    private void writeNight(String base, String first, String second) throws IOException {
+        for (var model : Map.of("base", base, "r001", first, "r002", second).entrySet()) {
+            Path files = Files.createDirectory(folder.resolve(model.getKey()));
+            Files.writeString(files.resolve("main.tnces"), model.getValue());
+        }
     }
 
     private String night(Start start, List<LineClass> classes) throws IOException {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,61 +18,60 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.generate.plant.LineClass;
-import org.reachline.generate.text.ModelFiles;
+import org.reachline.generate.family.LineClass;
+import org.reachline.generate.night.EditKind;
+import org.reachline.generate.night.NightManifest;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ModelReader;
 import org.reachline.model.State;
 
 final class GeneratorTest {
-    private static final long LARGEST = 2_000_000_000L;
-    private static final int REVISIONS = 60;
+    private static final long LARGEST = 100_000_000L;
+    private static final int REVISIONS = 40;
 
     @TempDir
     private Path folder;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void aNightHasTheFixedMix(long seed) throws IOException {
+    void everyRevisionIsAValidModelThatDiffersFromItsParent(long seed) throws IOException {
         NightManifest manifest = Generator.night(LARGEST, REVISIONS, seed, folder);
 
-        List<NightManifest.Entry> entries = manifest.configurations();
-        NightManifest.Totals totals = manifest.totals();
-        assertThat(NightManifest.read(folder)).isEqualTo(manifest);
-        assertThat(totals.states() * 300.0 / REVISIONS).isBetween(1.8e12, 2.2e12);
-        assertThat((double) totals.changedStates() / totals.states()).isBetween(0.25, 0.5);
-        assertThat((double) totals.newStates() / totals.states()).isBetween(0.25, 0.5);
-        assertThat(entries.stream().mapToLong(NightManifest.Entry::states).max().orElseThrow())
-                .isCloseTo(LARGEST, within(LARGEST / 10));
-        assertThat(manifest.revisions())
-                .flatMap(NightManifest.Revision::changed)
-                .allMatch(entry -> entry.states() < LARGEST * 3 / 2);
-        for (LineClass lineClass : LineClass.values()) {
-            double share =
-                    states(entries.stream().filter(entry -> entry.lineClass() == lineClass)) / states(entries.stream());
-            assertThat(share).isCloseTo(lineClass.stateShare(), within(0.03));
+        assertThat(NightManifest.find(folder)).contains(manifest);
+        for (NightManifest.Revision revision : manifest.revisions()) {
+            Path files = folder.resolve(revision.folder());
+            assertThat(ModelReader.read(files.resolve(NightManifest.MAIN)).configurations())
+                    .hasSize(40);
+            assertThat(contents(files).equals(contents(folder.resolve(revision.parent()))))
+                    .as(revision.description())
+                    .isFalse();
         }
-        Collection<Long> cycles = entries.stream()
-                .collect(Collectors.groupingBy(NightManifest.Entry::line, Collectors.counting()))
-                .values();
-        assertThat(cycles).allMatch(modes -> modes <= 5);
-        assertThat(cycles.stream()
-                        .filter(modes -> modes > 1)
-                        .mapToLong(Long::longValue)
-                        .sum())
-                .isGreaterThanOrEqualTo(20);
     }
 
     @Test
-    void everyRevisionIsAValidModelThatDiffersFromItsParent() throws IOException {
-        NightManifest manifest = Generator.night(LARGEST, REVISIONS, 4, folder);
+    void aNightHasEveryKindOfEditAndAFewLinesThatGrowAHundredfold() throws IOException {
+        NightManifest manifest = Generator.night(LARGEST, 300, 1, folder);
 
-        for (NightManifest.Revision revision : manifest.revisions()) {
-            Path files = folder.resolve(revision.folder());
-            assertThat(ModelReader.read(files.resolve(ModelFiles.MAIN)).configurations())
-                    .hasSize(40);
-            assertThat(contents(files)).isNotEqualTo(contents(folder.resolve(revision.parent())));
+        assertThat(manifest.revisions()).map(NightManifest.Revision::edit).contains(EditKind.values());
+        Map<String, Long> yesterday = manifest.lines().stream()
+                .collect(Collectors.toMap(NightManifest.Entry::name, NightManifest.Entry::states));
+        assertThat(manifest.revisions())
+                .flatMap(NightManifest.Revision::changed)
+                .filteredOn(line -> line.states() > 99 * yesterday.get(line.name()))
+                .hasSizeBetween(1, 9)
+                .allMatch(line -> line.states() <= 2 * LARGEST);
+    }
+
+    @Test
+    void theFilesOfTheClassesShareOutAllLines() throws IOException {
+        Generator.night(LARGEST, 1, 1, folder);
+
+        int configurations = 0;
+        for (LineClass lineClass : LineClass.values()) {
+            Path file = folder.resolve("r001", NightManifest.mainOf(lineClass));
+            configurations += ModelReader.read(file).configurations().size() - 1;
         }
+        assertThat(configurations).isEqualTo(39);
     }
 
     @Test
@@ -90,7 +88,7 @@ final class GeneratorTest {
     @Test
     void theDeepModelIsAsDeepAsAskedAndNarrow() throws IOException {
         Generator.deep(1_000, folder);
-        Interpreter interpreter = new Interpreter(ModelReader.read(folder.resolve(ModelFiles.MAIN)));
+        Interpreter interpreter = new Interpreter(ModelReader.read(folder.resolve(NightManifest.MAIN)));
 
         Set<State> seen = new HashSet<>(Set.of(interpreter.initial()));
         List<State> level = List.of(interpreter.initial());
@@ -108,14 +106,10 @@ final class GeneratorTest {
 
     @Test
     void aFolderThatHoldsFilesIsLeftAlone() throws IOException {
-        Path mine = Files.writeString(folder.resolve(ModelFiles.MAIN), "mine");
+        Path mine = Files.writeString(folder.resolve(NightManifest.MAIN), "mine");
 
         assertThatThrownBy(() -> Generator.deep(10, folder)).hasMessageContaining("not empty");
         assertThat(mine).hasContent("mine");
-    }
-
-    private static double states(Stream<NightManifest.Entry> entries) {
-        return entries.mapToDouble(entry -> (double) entry.states()).sum();
     }
 
     private static Map<Path, String> contents(Path root) throws IOException {

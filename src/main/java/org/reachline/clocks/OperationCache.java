@@ -1,0 +1,55 @@
+package org.reachline.clocks;
+
+import java.util.Arrays;
+import org.reachline.task.MemoryAccount;
+
+/**
+ * Remembers recent results. Whole keys are compared, so a collision costs only the result that it displaces. It is
+ * small on purpose: a miss in the processor's cache costs more than most operations. One thread uses it at a time.
+ */
+final class OperationCache {
+    private static final int FIRST_BITS = 9;
+    private static final int MOST_BITS = Integer.getInteger("cache", 15);
+
+    private final MemoryAccount memory;
+    private long[] keysAndValues;
+    private int bits = FIRST_BITS;
+
+    OperationCache(MemoryAccount memory) {
+        this.memory = memory;
+        keysAndValues = memory.newLongs(2 << bits);
+    }
+
+    /** The set is not empty, so no key is 0. */
+    static long key(int set, int operand) {
+        return (long) set << Integer.SIZE | operand;
+    }
+
+    /** A slot is valid until the cache is cleared. */
+    int slot(long key) {
+        return (int) (key * 0x9E3779B97F4A7C15L >>> -bits) << 1;
+    }
+
+    boolean holds(int slot, long key) {
+        return keysAndValues[slot] == key;
+    }
+
+    long value(int slot) {
+        return keysAndValues[slot + 1];
+    }
+
+    void put(int slot, long key, long value) {
+        keysAndValues[slot] = key;
+        keysAndValues[slot + 1] = value;
+    }
+
+    /** Forgets everything. It grows each time up to its limit, so that a small task never pays for a large table. */
+    void clear() {
+        if (bits < MOST_BITS) {
+            memory.free(keysAndValues);
+            keysAndValues = memory.newLongs(2 << ++bits);
+        } else {
+            Arrays.fill(keysAndValues, 0);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package org.reachline.clocks;
+
+import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
+import static org.reachline.clocks.NodeStore.HEADER_WORDS;
+import static org.reachline.clocks.Sets.EMPTY;
+import static org.reachline.clocks.Sets.INFINITY;
+import static org.reachline.clocks.Sets.LARGEST_IN_LEAF;
+import static org.reachline.clocks.Sets.LEAF;
+import static org.reachline.clocks.Sets.REST;
+import static org.reachline.clocks.Sets.UNIT;
+import static org.reachline.clocks.Sets.child;
+import static org.reachline.clocks.Sets.end;
+
+import org.jspecify.annotations.Nullable;
+import org.reachline.task.MemoryAccount;
+
+/**
+ * Lets time pass over a set. One thread uses it at a time.
+ *
+ * <p>The moments with the value v on the top level are the members with that value, and the moments with v - 1 one
+ * unit later. So one sweep up the top level finds them all, and each unit of time shifts the lower levels by one. The
+ * same few shifts recur everywhere, which the cache turns into look-ups.
+ */
+final class TimeElapse {
+    private final NodeStore store;
+    private final EntryStack stack;
+    private final Unions unions;
+    private final OperationCache cache;
+
+    TimeElapse(NodeStore store, EntryStack stack, Unions unions, MemoryAccount memory) {
+        this.store = store;
+        this.stack = stack;
+        this.unions = unions;
+        cache = new OperationCache(memory);
+    }
+
+    void forget() {
+        cache.clear();
+    }
+
+    /** Returns the moments that a set's members pass, but for some at which nothing can happen. It is not empty. */
+    int moments(int set, WaitRule rule) {
+        if (set == UNIT) {
+            return UNIT;
+        }
+        long key = OperationCache.key(set, rule.id + 1);
+        int slot = cache.slot(key);
+        if (cache.holds(slot, key)) {
+            return (int) cache.value(slot);
+        }
+        int result = sweep(set, rule);
+        cache.put(slot, key, result);
+        return result;
+    }
+
+    private int sweep(int set, WaitRule rule) {
+        int at = store.open(set, FIRST_OPERAND);
+        int limit = store.limit(at);
+        long[] words = store.words;
+        at += HEADER_WORDS;
+        long entry = words[at];
+        int base = stack.top;
+        int span = 0;
+        int waiting = EMPTY;
+        for (long value = 0; waiting != EMPTY || entry != REST; ) {
+            if (end(entry) <= value) {
+                entry = ++at < limit ? words[at] : REST;
+                continue;
+            }
+            int here = unions.union(waiting, child(entry));
+            if (here == EMPTY) {
+                value = end(entry);
+                continue;
+            }
+            while (rule.ends[span] <= value) {
+                span++;
+            }
+            WaitRule below = rule.below[span];
+            if (value >= rule.stop) {
+                stack.put(base, value, value + 1, below == null ? here : moments(here, below));
+                break;
+            }
+            long sameUntil = Math.min(Math.min(end(entry), rule.ends[span]), rule.stop);
+            long jump = child(entry) == EMPTY ? Math.min(idleTime(here, value, rule), sameUntil - value) : 0;
+            int later = below == null ? EMPTY : shift(here, below, Math.max(1, jump));
+            long next = jump > 0 ? value + jump : later == waiting ? sameUntil : value + 1;
+            stack.put(base, value, next, jump > 0 ? EMPTY : here);
+            waiting = later;
+            value = next;
+        }
+        return store.make(stack, base);
+    }
+
+    /** Returns for how long nothing can happen to a set that lies below this value of a rule's level. */
+    private long idleTime(int below, long value, WaitRule rule) {
+        Activity activity = rule.activity;
+        long own = activity == null ? 0 : activity.distance(value, value);
+        return activity == null || own == 0 ? 0 : Math.min(own, idleTime(below, activity.next));
+    }
+
+    private long idleTime(int set, @Nullable Activity activity) {
+        if (activity == null) {
+            return INFINITY;
+        }
+        if (set >= LEAF) {
+            return activity.distance(Sets.low(set), Sets.high(set));
+        }
+        long key = OperationCache.key(set, activity.id);
+        int slot = cache.slot(key);
+        if (cache.holds(slot, key)) {
+            return cache.value(slot);
+        }
+        long[] words = store.words;
+        int first = set + HEADER_WORDS;
+        long least = INFINITY;
+        for (int index = store.limit(set) - 1; index >= first && least > 0; index--) {
+            if (child(words[index]) != EMPTY) {
+                long from = index == first ? 0 : end(words[index - 1]);
+                least = Math.min(least, activity.distance(from, end(words[index]) - 1));
+                least = least == 0 ? 0 : Math.min(least, idleTime(child(words[index]), activity.next));
+            }
+        }
+        cache.put(slot, key, least);
+        return least;
+    }
+
+    /** Lets the members at which time may pass wait. The wait is 1, or so short that nothing happens during it. */
+    private int shift(int set, WaitRule rule, long wait) {
+        if (set == UNIT) {
+            return UNIT;
+        }
+        if (set >= LEAF && Sets.high(set) < rule.simpleEnd && rule.stop <= LARGEST_IN_LEAF) {
+            long high = Math.min(Sets.high(set), rule.firstDue - 1);
+            return Sets.low(set) > high
+                    ? EMPTY
+                    : Sets.leaf((int) Math.min(Sets.low(set) + wait, rule.stop), (int) Math.min(high + wait, rule.stop));
+        }
+        long key = OperationCache.key(set, rule.id);
+        int slot = cache.slot(key + (wait << 13));
+        if (cache.holds(slot, key) && end(cache.value(slot)) == wait) {
+            return child(cache.value(slot));
+        }
+        int result = shiftNode(set, rule, wait);
+        cache.put(slot, key, Sets.entry(wait, result));
+        return result;
+    }
+
+    private int shiftNode(int set, WaitRule rule, long wait) {
+        int address = store.open(set, FIRST_OPERAND);
+        int limit = store.limit(address);
+        long[] words = store.words;
+        int base = stack.top;
+        int stopped = EMPTY;
+        int span = 0;
+        long from = 0;
+        for (int index = address + HEADER_WORDS; index < limit; index++) {
+            long entry = words[index];
+            while (child(entry) != EMPTY && from < end(entry)) {
+                while (rule.ends[span] <= from) {
+                    span++;
+                }
+                long end = Math.min(end(entry), rule.ends[span]);
+                WaitRule below = rule.below[span];
+                int later = below == null ? EMPTY : shift(child(entry), below, wait);
+                if (end + wait > rule.stop) {
+                    stopped = unions.union(stopped, later);
+                }
+                if (from + wait < rule.stop) {
+                    stack.put(base, from + wait, Math.min(end + wait, rule.stop), later);
+                }
+                from = end;
+            }
+            from = end(entry);
+        }
+        stack.put(base, rule.stop, rule.stop + 1, stopped);
+        return store.make(stack, base);
+    }
+}

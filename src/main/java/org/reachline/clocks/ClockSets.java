@@ -145,6 +145,11 @@ public final class ClockSets {
         return new SetReader(store, stack, in);
     }
 
+    /** Returns a measure of the work done since the last collection. */
+    public int youngWords() {
+        return store.youngEnd - store.oldEnd;
+    }
+
     /** Whether a set would be lost in a minor collection that did not keep it. */
     public boolean isYoung(int set) {
         return set >= store.oldEnd && set < Sets.LEAF;

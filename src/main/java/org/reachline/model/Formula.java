@@ -41,7 +41,12 @@ public sealed interface Formula {
     record And(List<Formula> operands) implements Formula {
         @Override
         public boolean holds(int[] marking) {
-            return operands.stream().allMatch(operand -> operand.holds(marking));
+            for (Formula operand : operands) {
+                if (!operand.holds(marking)) {
+                    return false;
+                }
+            }
+            return true;
         }
     }
 
@@ -49,7 +54,12 @@ public sealed interface Formula {
     record Or(List<Formula> operands) implements Formula {
         @Override
         public boolean holds(int[] marking) {
-            return operands.stream().anyMatch(operand -> operand.holds(marking));
+            for (Formula operand : operands) {
+                if (operand.holds(marking)) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 

@@ -14,6 +14,7 @@ import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 import org.reachline.ordering.Orders;
 import org.reachline.ordering.Precedence;
+import org.reachline.task.NoVerdictException;
 
 /** A configuration with the indexes that stepping through it needs. Immutable; callers do not change its arrays. */
 public final class Net {
@@ -23,12 +24,13 @@ public final class Net {
     private final int[] timedPlaces;
     private final int[] spontaneous;
     private final Arcs[] arcs;
+    private final boolean[] lingering;
     private final Precedence forcing;
     private final int[] causalOrder;
     private final int[] causalRanks;
 
     /** A transition's lists as arrays. */
-    record Arcs(Take[] takes, Transition.Put[] puts, Transition.Test[] tests, int[][] triggers, boolean needsAll) {
+    record Arcs(Take[] takes, Take[] timedTakes, Transition.Put[] puts, Transition.Test[] tests, int[][] triggers, boolean needsAll) {
         static Arcs of(Transition transition) {
             int[][] triggers = new int[transition.triggers().size()][];
             for (int name = 0; name < triggers.length; name++) {
@@ -36,6 +38,7 @@ public final class Net {
             }
             return new Arcs(
                     transition.takes().toArray(new Take[0]),
+                    transition.takes().stream().filter(take -> take.earliest() > 0 || take.hasDeadline()).toArray(Take[]::new),
                     transition.puts().toArray(new Transition.Put[0]),
                     transition.tests().toArray(new Transition.Test[0]),
                     triggers,
@@ -57,6 +60,11 @@ public final class Net {
         this.rules = rules;
         stops = configuration.clockStops();
         arcs = configuration.transitions().stream().map(Arcs::of).toArray(Arcs[]::new);
+        lingering = new boolean[arcs.length];
+        for (int index = 0; index < arcs.length; index++) {
+            lingering[index] = rules.timing() == Rules.Timing.WINDOWS
+                    && transition(index).takes().stream().anyMatch(Take::hasDeadline);
+        }
         timedPlaces = IntStream.range(0, stops.length)
                 .filter(place -> stops[place] > 0)
                 .toArray();
@@ -122,6 +130,19 @@ public final class Net {
         return true;
     }
 
+    /** Returns the arcs of a transition that have an interval. */
+    public Take[] timedTakes(int transition) {
+        return arcs[transition].timedTakes();
+    }
+
+    /**
+     * Whether a feasible spontaneous transition is due only once one of its arcs is at its deadline. If not, it is due
+     * as soon as it is feasible.
+     */
+    public boolean lingers(int transition) {
+        return lingering[transition];
+    }
+
     /** Returns a transition and all that it may force, directly or not. */
     public BitSet cascade(int transition) {
         BitSet cascade = new BitSet();
@@ -134,6 +155,14 @@ public final class Net {
             }
         }
         return cascade;
+    }
+
+    /** Returns the failure for a place that would hold more tokens than an int. */
+    public NoVerdictException overflow(int place) {
+        String name = configuration.places().get(place).name();
+        return new NoVerdictException(
+                NoVerdictException.Reason.TOKEN_OVERFLOW,
+                "token overflow: place " + name + " would hold more than " + Integer.MAX_VALUE + " tokens");
     }
 
     int[] timedPlaces() {

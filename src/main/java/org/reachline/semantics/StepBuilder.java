@@ -1,6 +1,7 @@
 package org.reachline.semantics;
 
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -23,11 +24,12 @@ final class StepBuilder {
     private int candidateCount;
 
     private int[] marking = {};
-    private long[] clocks = {};
-    private long wait;
+    private final Predicate<Take> inWindow;
 
-    StepBuilder(Net net) {
+    /** {@code inWindow} tells whether the clock of a timed arc's place lies in its interval. */
+    StepBuilder(Net net, Predicate<Take> inWindow) {
         this.net = net;
+        this.inWindow = inWindow;
         members = new int[net.transitionCount()];
         isMember = new boolean[net.transitionCount()];
         candidates = new int[net.transitionCount()];
@@ -36,11 +38,15 @@ final class StepBuilder {
         undecidedDemand = new long[net.placeCount()];
     }
 
-    /** Sets the moment at which the set must be feasible. The set is empty. */
-    void moveTo(int[] marking, long[] clocks, long wait) {
+    /** Receives the first {@code count} transitions of an array that is reused, and returns whether to go on. */
+    @FunctionalInterface
+    interface Completion {
+        boolean accept(int[] transitions, int count);
+    }
+
+    /** Sets the marking in which the set must be feasible. The set is empty. */
+    void moveTo(int[] marking) {
         this.marking = marking;
-        this.clocks = clocks;
-        this.wait = wait;
     }
 
     /** Whether the tokens suffice for the set and this transition. */
@@ -66,7 +72,7 @@ final class StepBuilder {
     }
 
     /** Visits the steps that start with the set, and returns whether the visitor wants more. */
-    boolean complete(StepVisitor visitor) {
+    boolean complete(Completion visitor) {
         findCandidates();
         boolean more = decide(0, visitor);
         for (int index = 0; index < candidateCount; index++) {
@@ -84,7 +90,7 @@ final class StepBuilder {
         for (int rank = pendingRanks.nextSetBit(0); rank >= 0; rank = pendingRanks.nextSetBit(rank)) {
             pendingRanks.clear(rank);
             int transition = net.atCausalRank(rank);
-            if (hasTokensFor(transition) && isOpen(transition) && isTriggered(transition, true)) {
+            if (hasTokensFor(transition) && isTriggered(transition, true) && isOpen(transition)) {
                 candidates[candidateCount++] = transition;
                 isCandidate[transition] = true;
                 addTakes(transition, undecidedDemand, 1);
@@ -100,7 +106,7 @@ final class StepBuilder {
     }
 
     /** Decides the candidates from an index on. Leaving one out is tried only if later ones could crowd it out. */
-    private boolean decide(int from, StepVisitor visitor) {
+    private boolean decide(int from, Completion visitor) {
         int sizeBefore = size;
         boolean more = true;
         int index = from;
@@ -113,7 +119,7 @@ final class StepBuilder {
             }
         }
         if (more && isMaximal(from)) {
-            more = visitor.step(wait, members, size);
+            more = visitor.accept(members, size);
         }
         while (index > from) {
             addTakes(candidates[--index], undecidedDemand, 1);
@@ -167,16 +173,17 @@ final class StepBuilder {
         return false;
     }
 
-    /** A stopped clock is past every bound of its arcs, so it need not be stopped here. */
     private boolean isOpen(int transition) {
         Net.Arcs arcs = net.arcs(transition);
-        for (Take take : arcs.takes()) {
-            long clock = clocks[take.place()] + wait;
-            if (clock < take.earliest() || clock > take.latest()) {
+        if (!arcs.testsHold(marking)) {
+            return false;
+        }
+        for (Take take : arcs.timedTakes()) {
+            if (!inWindow.test(take)) {
                 return false;
             }
         }
-        return arcs.testsHold(marking);
+        return true;
     }
 
     private void addTakes(int transition, long[] sums, long sign) {

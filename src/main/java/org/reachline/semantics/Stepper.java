@@ -1,13 +1,12 @@
 package org.reachline.semantics;
 
 import java.util.Arrays;
-import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 import org.reachline.task.NoVerdictException;
 
-/** Lists and fires the steps of one configuration. It allocates nothing. One thread uses it at a time. */
+/** Lists and fires the steps of one configuration. One thread uses it at a time. */
 public final class Stepper {
     private final Net net;
     private final StepBuilder builder;
@@ -19,10 +18,12 @@ public final class Stepper {
     private int starterCount;
     private long firstOpening;
     private long horizon;
+    private long[] clocks = {};
+    private long wait;
 
     public Stepper(Net net) {
         this.net = net;
-        builder = new StepBuilder(net);
+        builder = new StepBuilder(net, this::inWindow);
         starters = new int[net.spontaneous().length];
         openings = new long[starters.length];
     }
@@ -36,9 +37,11 @@ public final class Stepper {
             consider(transition, state.marking(), state.clocks());
         }
         boolean more = starterCount > 0;
-        for (long wait = firstOpening; more && wait <= horizon; wait++) {
-            builder.moveTo(state.marking(), state.clocks(), wait);
-            more = start(0, wait, visitor);
+        builder.moveTo(state.marking());
+        clocks = state.clocks();
+        StepBuilder.Completion completion = (transitions, count) -> visitor.step(wait, transitions, count);
+        for (wait = firstOpening; more && wait <= horizon; wait++) {
+            more = start(0, completion);
         }
         return horizon;
     }
@@ -48,8 +51,10 @@ public final class Stepper {
         starterCount = feasible.length;
         System.arraycopy(feasible, 0, starters, 0, starterCount);
         Arrays.fill(openings, 0, starterCount, 0);
-        builder.moveTo(state.marking(), state.clocks(), 0);
-        start(0, 0, visitor);
+        builder.moveTo(state.marking());
+        clocks = state.clocks();
+        wait = 0;
+        start(0, (transitions, count) -> visitor.step(0, transitions, count));
     }
 
     /**
@@ -75,7 +80,7 @@ public final class Stepper {
                 marking[put.place()] += put.weight();
                 clocks[put.place()] = 0;
                 if (marking[put.place()] < 0) {
-                    throw overflow(put.place());
+                    throw net.overflow(put.place());
                 }
             }
         }
@@ -95,8 +100,7 @@ public final class Stepper {
             }
         }
         if (opening <= closing && arcs.testsHold(marking)) {
-            boolean mayLinger = closing != Waits.FOREVER && net.rules().timing() == Rules.Timing.WINDOWS;
-            horizon = Math.min(horizon, mayLinger ? closing : opening);
+            horizon = Math.min(horizon, net.lingers(transition) ? closing : opening);
             firstOpening = Math.min(firstOpening, opening);
             starters[starterCount] = transition;
             openings[starterCount++] = opening;
@@ -104,22 +108,21 @@ public final class Stepper {
     }
 
     /** Adds each open starter from an index on to the set. None has closed, as the wait is within the horizon. */
-    private boolean start(int from, long wait, StepVisitor visitor) {
+    private boolean start(int from, StepBuilder.Completion visitor) {
         boolean more = true;
         for (int index = from; more && index < starterCount; index++) {
             if (openings[index] <= wait && builder.hasTokensFor(starters[index])) {
                 builder.push(starters[index]);
-                more = builder.complete(visitor) && (!net.concurrent() || start(index + 1, wait, visitor));
+                more = builder.complete(visitor) && (!net.concurrent() || start(index + 1, visitor));
                 builder.pop();
             }
         }
         return more;
     }
 
-    private NoVerdictException overflow(int place) {
-        String name = net.configuration().places().get(place).name();
-        return new NoVerdictException(
-                NoVerdictException.Reason.TOKEN_OVERFLOW,
-                "token overflow: place " + name + " would hold more than " + Integer.MAX_VALUE + " tokens");
+    /** A stopped clock is past every bound of its arcs, so it need not be stopped here. */
+    private boolean inWindow(Take take) {
+        long clock = clocks[take.place()] + wait;
+        return clock >= take.earliest() && clock <= take.latest();
     }
 }

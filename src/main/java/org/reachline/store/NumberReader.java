@@ -14,6 +14,10 @@ public final class NumberReader {
         this.bytes = bytes;
     }
 
+    public boolean atEnd() {
+        return position == bytes.length;
+    }
+
     public long readLong() {
         long number = 0;
         for (int shift = 0; ; shift += 7) {

@@ -54,6 +54,10 @@ public final class NumberWriter {
         return this;
     }
 
+    public int length() {
+        return length;
+    }
+
     public byte[] toBytes() {
         return Arrays.copyOf(bytes, length);
     }

@@ -1,0 +1,63 @@
+package org.reachline.semantics;
+
+import java.util.Arrays;
+
+/**
+ * A conjunction of intervals on the clocks of places, which grows and shrinks like a stack. A place may occur several
+ * times. One thread uses it at a time.
+ */
+public final class ClockGuard {
+    private int[] places = new int[8];
+    private long[] lows = new long[8];
+    private long[] highs = new long[8];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public int place(int index) {
+        return places[index];
+    }
+
+    public long low(int index) {
+        return lows[index];
+    }
+
+    /** Is inclusive, and {@link Long#MAX_VALUE} if there is no bound. */
+    public long high(int index) {
+        return highs[index];
+    }
+
+    void push(int place, long low, long high) {
+        if (size == places.length) {
+            places = Arrays.copyOf(places, 2 * size);
+            lows = Arrays.copyOf(lows, 2 * size);
+            highs = Arrays.copyOf(highs, 2 * size);
+        }
+        places[size] = place;
+        lows[size] = low;
+        highs[size++] = high;
+    }
+
+    void truncate(int newSize) {
+        size = newSize;
+    }
+
+    /** Returns the least value that it allows a place's clock. */
+    long least(int place) {
+        long least = 0;
+        for (int index = 0; index < size; index++) {
+            least = places[index] == place ? Math.max(least, lows[index]) : least;
+        }
+        return least;
+    }
+
+    long greatest(int place) {
+        long greatest = Long.MAX_VALUE;
+        for (int index = 0; index < size; index++) {
+            greatest = places[index] == place ? Math.min(greatest, highs[index]) : greatest;
+        }
+        return greatest;
+    }
+}

@@ -1,0 +1,97 @@
+package org.reachline.symbolic;
+
+import static org.reachline.clocks.Sets.INFINITY;
+import static org.reachline.symbolic.Layout.ZERO;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.Box;
+import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Interval;
+import org.reachline.clocks.MomentQuery;
+import org.reachline.clocks.Projection;
+
+/** What a step or a switch does to clocks. Moves that differ only in their untimed places share one. */
+final class Action {
+    /** The source of a clock that starts anew. */
+    static final int RESET = -1;
+
+    final int id;
+    final Timing timing;
+
+    /** Turns the moments of the timing into the successors, which have the layout {@link #result}. */
+    final Projection projection;
+
+    final Layout result;
+
+    /** Is null if no moment lies in the guard. */
+    final @Nullable Box guard;
+
+    private final boolean switches;
+    private final long[] keptStops;
+    private @Nullable MomentQuery passing;
+    private @Nullable MomentQuery repeating;
+
+    /**
+     * @param stops those of the target's clocks
+     * @param sources for each of those, the level whose value it takes over, or {@link #RESET}
+     */
+    record Effect(long[] stops, int[] sources, boolean switches) {}
+
+    Action(int id, ClockSets sets, Layouts layouts, Timing timing, @Nullable Box guard, Effect effect) {
+        this.id = id;
+        this.timing = timing;
+        this.guard = guard;
+        switches = effect.switches();
+        keptStops = new long[timing.levelAt.length];
+        int[] levels = new int[effect.sources().length];
+        for (int clock = 0; clock < levels.length; clock++) {
+            int source = effect.sources()[clock];
+            levels[clock] = source == RESET ? -1 : timing.positionOf[source];
+            if (levels[clock] >= 0) {
+                keptStops[levels[clock]] = Math.max(keptStops[levels[clock]], effect.stops()[clock]);
+            }
+        }
+        int[] renumbered = new int[keptStops.length];
+        for (int position = 0, kept = 0; position < keptStops.length; position++) {
+            renumbered[position] = keptStops[position] > 0 ? ++kept : ZERO;
+        }
+        Arrays.setAll(levels, clock -> levels[clock] < 0 ? ZERO : renumbered[levels[clock]]);
+        result = layouts.of(effect.stops(), levels);
+        Projection below = Projection.IDENTITY;
+        for (int position = keptStops.length - 1; position >= 0 && guard != null; position--) {
+            long stop = keptStops[position];
+            boolean stopsSooner = stop < timing.layout.levelStops[timing.levelAt[position]];
+            below = stop == 0
+                    ? sets.drop(guard.side(position), below)
+                    : sets.keep(guard.side(position), stopsSooner ? stop : INFINITY, below);
+        }
+        projection = below;
+    }
+
+    /** Returns how many edges with this action leave a set of states. */
+    long edges(ClockSets sets, int set) {
+        if (guard == null) {
+            return 0;
+        }
+        if (!timing.waits()) {
+            return sets.size(sets.restrict(set, guard));
+        }
+        if (passing == null) {
+            passing = timing.passing(guard);
+        }
+        return switches ? switchEdges(sets, set, passing) : sets.count(set, passing, Interval.ALL);
+    }
+
+    /** A wait that begins with all kept clocks stopped leads to the same state as the one before, and is no edge. */
+    private long switchEdges(ClockSets sets, int set, MomentQuery anyMoment) {
+        if (repeating == null) {
+            repeating = timing.passing(new Box(Arrays.stream(keptStops)
+                    .mapToObj(stop -> stop == 0 ? Interval.ALL : Interval.from(stop + 1))
+                    .toList()));
+        }
+        long longest = Arrays.stream(keptStops).max().orElseThrow();
+        return sets.count(set, anyMoment, new Interval(0, longest))
+                - sets.count(set, repeating, new Interval(1, longest));
+    }
+}

@@ -1,0 +1,47 @@
+package org.reachline.symbolic;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.task.MemoryAccount;
+
+/** One object for each string of ints, numbered from 1. One thread uses it at a time. */
+final class Instances<T> {
+    /** About what such an object takes of the heap, with its arrays and the instructions that it alone needs. */
+    static final long BYTES_EACH = 400;
+
+    private final MemoryAccount memory;
+    private final RecordTable ids;
+    private final List<T> instances = new ArrayList<>();
+    private int missing;
+
+    Instances(MemoryAccount memory) {
+        this.memory = memory;
+        ids = new RecordTable(1, memory);
+    }
+
+    T get(int id) {
+        return instances.get(id - 1);
+    }
+
+    /** Returns the object for a key. If there is none, the next call is {@link #add}. */
+    @Nullable
+    T find(IntArrayList key) {
+        missing = ids.intern(key);
+        int id = ids.get(missing, 0);
+        return id == 0 ? null : get(id);
+    }
+
+    int nextId() {
+        return instances.size() + 1;
+    }
+
+    /** Adds the object for the key that was just not found. */
+    T add(T instance) {
+        memory.take(BYTES_EACH);
+        ids.set(missing, 0, nextId());
+        instances.add(instance);
+        return instance;
+    }
+}

@@ -1,0 +1,67 @@
+package org.reachline.symbolic;
+
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.Box;
+import org.reachline.clocks.Interval;
+
+/**
+ * Says on which level of a set each clock of a marking lies. Clocks that started together share a level, which runs
+ * until the last of them stops. Clocks that are 0 have none. Immutable, and valid only for the graph that made it.
+ */
+public final class Layout {
+    /** The level of a clock that is 0. The others count from 1. */
+    static final int ZERO = 0;
+
+    public final int id;
+
+    /** For each marked timed place, in their order. */
+    final long[] stops;
+
+    final int[] levels;
+
+    /** The largest stop on each level, {@link #ZERO} included. It is 0 for a level with no clock. */
+    final long[] levelStops;
+
+    Layout(int id, long[] stops, int[] levels) {
+        this.id = id;
+        this.stops = stops;
+        this.levels = levels;
+        int count = 0;
+        for (int level : levels) {
+            count = Math.max(count, level);
+        }
+        levelStops = new long[count + 1];
+        for (int clock = 0; clock < levels.length; clock++) {
+            levelStops[levels[clock]] = Math.max(levelStops[levels[clock]], stops[clock]);
+        }
+    }
+
+    int levelCount() {
+        return levelStops.length - 1;
+    }
+
+    /** Returns the clocks of the member that has these values on its levels. */
+    long[] clocksOf(long[] member) {
+        long[] clocks = new long[levels.length];
+        for (int clock = 0; clock < clocks.length; clock++) {
+            clocks[clock] = levels[clock] == ZERO ? 0 : Math.min(member[levels[clock] - 1], stops[clock]);
+        }
+        return clocks;
+    }
+
+    /** Returns the box of the member that has these clocks, or null if no set in this layout can have it. */
+    @Nullable
+    Box boxOf(long[] clocks) {
+        Box box = Box.all(levelCount());
+        for (int clock = 0; clock < clocks.length; clock++) {
+            long value = clocks[clock];
+            if (levels[clock] != ZERO) {
+                box = box.meet(
+                        levels[clock] - 1, value == stops[clock] ? Interval.from(value) : new Interval(value, value));
+            } else if (value != 0) {
+                return null;
+            }
+        }
+        return box.isEmpty() ? null : box;
+    }
+}

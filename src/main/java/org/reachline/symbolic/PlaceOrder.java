@@ -1,0 +1,133 @@
+package org.reachline.symbolic;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.model.Instance;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
+import org.reachline.ordering.DisjointSets;
+import org.reachline.ordering.Lineup;
+import org.reachline.ordering.Orders;
+import org.reachline.semantics.Net;
+import org.reachline.semantics.Nets;
+
+/**
+ * The order of each configuration's places in a marking's key, which is also that of their clocks in a diagram. Timed
+ * places come first. Instances that signal each other stand close, and places that a switch keeps have the same order
+ * on both sides of it. It depends only on the task. Immutable.
+ */
+public final class PlaceOrder {
+    /** Numbers the places of all configurations through. */
+    private final int[] firstOfConfiguration;
+
+    private final DisjointSets kept;
+    private final int[] classes;
+    private final int[][] placesInOrder;
+    private final int[][] positions;
+
+    public PlaceOrder(Nets nets) {
+        firstOfConfiguration = new int[nets.size() + 1];
+        for (int configuration = 0; configuration < nets.size(); configuration++) {
+            firstOfConfiguration[configuration + 1] =
+                    firstOfConfiguration[configuration] + nets.get(configuration).placeCount();
+        }
+        kept = new DisjointSets(firstOfConfiguration[nets.size()]);
+        for (Switch change : nets.task().model().switches()) {
+            for (Switch.KeptPlace place : change.kept()) {
+                kept.join(number(change.source(), place.source()), number(change.target(), place.target()));
+            }
+        }
+        classes = IntStream.range(0, firstOfConfiguration[nets.size()])
+                .map(kept::leastWith)
+                .toArray();
+        int[] instanceOfClass = instancesOfClasses(nets);
+        int[] instanceRanks = Lineup.positions(classes.length, signalGroups(nets, instanceOfClass));
+        placesInOrder = new int[nets.size()][];
+        positions = new int[nets.size()][];
+        for (int index = 0; index < nets.size(); index++) {
+            int configuration = index;
+            Net net = nets.get(configuration);
+            int sign = Integer.getInteger("sign", 1);
+            placesInOrder[configuration] = IntStream.range(0, net.placeCount())
+                    .boxed()
+                    .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
+                            .thenComparingInt(place -> sign * instanceRanks[instanceOfClass[classOf(configuration, place)]])
+                            .thenComparingInt(place -> classOf(configuration, place)))
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            positions[configuration] = Orders.positions(placesInOrder[configuration]);
+        }
+    }
+
+    /** Returns a number that a place shares with just those that it is kept as, over any switches. */
+    public int classOf(int configuration, int place) {
+        return classes[number(configuration, place)];
+    }
+
+    /** Callers do not change the array. */
+    public int[] places(int configuration) {
+        return placesInOrder[configuration];
+    }
+
+    /** Returns each place's position. Callers do not change the array. */
+    public int[] positions(int configuration) {
+        return positions[configuration];
+    }
+
+    private int number(int configuration, int place) {
+        return firstOfConfiguration[configuration] + place;
+    }
+
+    /** Names the basic instance of each class by the least class in it. */
+    private int[] instancesOfClasses(Nets nets) {
+        DisjointSets together = new DisjointSets(classes.length);
+        for (int configuration = 0; configuration < nets.size(); configuration++) {
+            List<Instance> pending =
+                    new ArrayList<>(nets.get(configuration).configuration().instances());
+            while (!pending.isEmpty()) {
+                Instance instance = pending.removeLast();
+                pending.addAll(instance.children());
+                for (int place : instance.places()) {
+                    together.join(
+                            classOf(configuration, place),
+                            classOf(configuration, instance.places().getFirst()));
+                }
+            }
+        }
+        return IntStream.range(0, classes.length).map(together::leastWith).toArray();
+    }
+
+    /** Returns, for each transition, the instances that it changes, tests or is triggered by. */
+    private int[][] signalGroups(Nets nets, int[] instanceOfClass) {
+        List<int[]> groups = new ArrayList<>();
+        for (int index = 0; index < nets.size(); index++) {
+            int configuration = index;
+            Net net = nets.get(configuration);
+            for (Transition transition : net.configuration().transitions()) {
+                IntStream driven = transition.triggers().stream()
+                        .flatMap(List::stream)
+                        .flatMapToInt(driver -> changed(net.transition(driver)));
+                IntStream tested = transition.tests().stream().mapToInt(Transition.Test::place);
+                int[] group = IntStream.concat(changed(transition), IntStream.concat(driven, tested))
+                        .filter(place -> place != Transition.Test.NO_PLACE)
+                        .map(place -> instanceOfClass[classOf(configuration, place)])
+                        .distinct()
+                        .toArray();
+                if (group.length > 1) {
+                    Arrays.sort(group);
+                    groups.add(group);
+                }
+            }
+        }
+        return groups.toArray(int[][]::new);
+    }
+
+    private static IntStream changed(Transition transition) {
+        return IntStream.concat(
+                transition.takes().stream().mapToInt(Transition.Take::place),
+                transition.puts().stream().mapToInt(Transition.Put::place));
+    }
+}

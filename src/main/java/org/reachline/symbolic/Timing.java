@@ -1,0 +1,141 @@
+package org.reachline.symbolic;
+
+import static org.reachline.clocks.Sets.EMPTY;
+import static org.reachline.clocks.Sets.INFINITY;
+import static org.reachline.symbolic.Layout.ZERO;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.Box;
+import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Interval;
+import org.reachline.clocks.MomentQuery;
+import org.reachline.clocks.Projection;
+import org.reachline.clocks.WaitRule;
+
+/**
+ * How time passes in the markings that have one layout and the same windows on their spontaneous transitions.
+ *
+ * <p>Their <i>moments</i> are a set with the levels of the layout and, if time passes, one more for the clocks that
+ * were 0. Its levels are called positions here, and count from 0.
+ */
+final class Timing {
+    final int id;
+    final Layout layout;
+
+    /** The layout's level at each position, and the position of each level, or -1 for zeros that stay 0. */
+    final int[] levelAt;
+
+    final int[] positionOf;
+
+    private final ClockSets sets;
+    private final List<Box> feasible = new ArrayList<>();
+    private final List<Box> due = new ArrayList<>();
+    private final @Nullable WaitRule rule;
+    private final Projection addZeros;
+    private final boolean mayStick;
+    private @Nullable MomentQuery neverFeasible;
+
+    /** An interval on one level of the layout. */
+    record Window(int level, Interval interval) {}
+
+    /** A spontaneous transition's windows, and whether it is due only at the end of one. */
+    record Starter(List<Window> windows, boolean lingers) {}
+
+    /**
+     * @param starters is null if no time passes
+     * @param everyMoment whether the moments at which no starter is feasible are wanted too
+     */
+    Timing(int id, ClockSets sets, Layout layout, @Nullable List<Starter> starters, boolean everyMoment) {
+        this.id = id;
+        this.sets = sets;
+        this.layout = layout;
+        positionOf = new int[layout.levelCount() + 1];
+        Arrays.fill(positionOf, -1);
+        int[] order = new int[positionOf.length];
+        int positions = 0;
+        for (int level : layout.levels) {
+            if (positionOf[level] < 0 && (level != ZERO || starters != null)) {
+                order[positions] = level;
+                positionOf[level] = positions++;
+            }
+        }
+        levelAt = Arrays.copyOf(order, positions);
+        Projection zeros = positionOf[ZERO] < 0 ? Projection.IDENTITY : sets.insert(Projection.IDENTITY);
+        for (int position = 0; position < positionOf[ZERO]; position++) {
+            zeros = sets.keep(Interval.ALL, INFINITY, zeros);
+        }
+        addZeros = zeros;
+        if (starters != null) {
+            starters.stream().distinct().forEach(this::add);
+        }
+        mayStick = starters != null && feasible.stream().allMatch(Timing::closes);
+        long[] stops = new long[positions];
+        Arrays.setAll(stops, position -> layout.levelStops[levelAt[position]]);
+        rule = starters == null || positions == 0 ? null : sets.waitRule(stops, due, everyMoment ? null : feasible);
+    }
+
+    private void add(Starter starter) {
+        Box box = boxOf(starter.windows());
+        if (box == null) {
+            return;
+        }
+        feasible.add(box);
+        if (!starter.lingers()) {
+            due.add(box);
+            return;
+        }
+        for (int position = 0; position < levelAt.length; position++) {
+            long deadline = box.side(position).high();
+            if (deadline != INFINITY) {
+                due.add(box.meet(position, new Interval(deadline, deadline)));
+            }
+        }
+    }
+
+    private static boolean closes(Box box) {
+        return box.sides().stream().anyMatch(side -> side.high() != INFINITY);
+    }
+
+    /** Returns the moments that lie in some windows, or null if there can be none. */
+    @Nullable
+    Box boxOf(List<Window> windows) {
+        Box box = Box.all(levelAt.length);
+        for (Window window : windows) {
+            if (positionOf[window.level()] >= 0) {
+                box = box.meet(positionOf[window.level()], window.interval());
+            } else if (!window.interval().contains(0)) {
+                return null;
+            }
+        }
+        return box.isEmpty() ? null : box;
+    }
+
+    /** Whether time passes on some clock. */
+    boolean waits() {
+        return rule != null;
+    }
+
+    int moments(int set) {
+        return rule == null ? set : sets.moments(sets.project(set, addZeros), rule);
+    }
+
+    /** Returns the question which states pass a moment in a guard. Time {@link #waits}. */
+    MomentQuery passing(Box guard) {
+        return sets.momentQuery(positionOf[ZERO], due, guard);
+    }
+
+    /** Whether a set has a state from which no wait leads to a step. */
+    boolean anyStuck(int set) {
+        if (!mayStick || feasible.isEmpty() || set == EMPTY) {
+            return mayStick && set != EMPTY;
+        }
+        if (neverFeasible == null) {
+            neverFeasible = sets.momentQuery(positionOf[ZERO], feasible, Box.all(levelAt.length));
+        }
+        long afterAllStops = Arrays.stream(layout.levelStops).max().orElseThrow() + 1;
+        return sets.count(set, neverFeasible, new Interval(afterAllStops, afterAllStops)) > 0;
+    }
+}

@@ -70,6 +70,25 @@ public final class MarkingKeys {
                 : words[1 + position / Integer.SIZE] >>> position & 1;
     }
 
+    /** Returns by about how many tokens two markings differ. Those of different configurations are far apart. */
+    public int distance(IntArrayList one, IntArrayList other) {
+        int configuration = one.getInt(0);
+        if (configuration != other.getInt(0)) {
+            return Short.MAX_VALUE;
+        }
+        long distance = 0;
+        for (int word = 1; word < countsStart[configuration]; word++) {
+            distance += Integer.bitCount(one.getInt(word) ^ other.getInt(word));
+        }
+        for (int index = countsStart[configuration]; index < one.size(); index += 2) {
+            distance += Math.abs(one.getInt(index + 1) - Math.max(1, tokens(other, one.getInt(index))));
+        }
+        for (int index = countsStart[configuration]; index < other.size(); index += 2) {
+            distance += tokens(one, other.getInt(index)) > 1 ? 0 : other.getInt(index + 1) - 1;
+        }
+        return (int) Math.min(distance, Integer.MAX_VALUE / 2);
+    }
+
     /**
      * Changes the tokens of the place at a position.
      *

@@ -85,7 +85,7 @@ public final class SetGraph {
         compiler.compile(layout, set, moves);
     }
 
-    /** Gives the successors of a set inside the task. The sink does not call this graph's other methods. */
+    /** Gives the successors of a set inside the task. */
     public void expand(IntArrayList key, IntArrayList moves, int set, Sink sink) {
         if (moves.size() == FIRST_MOVE) {
             return;
@@ -103,14 +103,14 @@ public final class SetGraph {
         }
     }
 
-    /** Whether a set has a state that no step leaves. */
-    public boolean anyWithoutStep(IntArrayList moves, int set) {
-        return effects.timing(moves.getInt(TIMING)).anyStuck(set);
+    /** Whether a set has a state that only switches leave. */
+    public boolean anyOnlySwitching(IntArrayList moves, int set) {
+        return moves.getInt(OPEN_SWITCHES) > 0 && effects.timing(moves.getInt(TIMING)).anyStuck(set);
     }
 
     /** Whether a set has a state that no edge leaves. */
     public boolean anyDeadlock(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) == 0 && anyWithoutStep(moves, set);
+        return moves.getInt(OPEN_SWITCHES) == 0 && effects.timing(moves.getInt(TIMING)).anyStuck(set);
     }
 
     /**

@@ -1,0 +1,9 @@
+package org.reachline.shard;
+
+/**
+ * A way to divide the markings into shards, and how the recent work would have been spread under it.
+ *
+ * @param function as in {@link ShardMap}
+ * @param shares each shard's part of that work; they add up to 1
+ */
+public record Division(byte[] function, double[] shares) {}

@@ -1,0 +1,70 @@
+package org.reachline.shard;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.graph.Tally;
+
+/**
+ * The states that one owner holds: those it has visited, those that are pending, and those on their way to other owners.
+ * One thread uses it, and every call does a bounded amount of work unless it says otherwise.
+ *
+ * <p>States leave and arrive in <i>batches</i>, whether they are successors, a shard that moves, or a checkpoint. Any
+ * owner can take any batch: what it does not own, it passes on. Any method may throw {@link
+ * org.reachline.task.NoVerdictException}, after which only {@link #takeSightings} and {@link #close} may be called.
+ */
+public interface Shards extends AutoCloseable {
+    /** Receives a batch for the owner with an index. */
+    @FunctionalInterface
+    interface Outlet {
+        void send(int owner, byte[] batch);
+    }
+
+    /**
+     * Takes on a map, in which this owner has an index, or -1 if it is to own nothing. The shards that it loses become
+     * outgoing. It is called before anything else, and may look at every state.
+     */
+    void assign(ShardMap map, int self);
+
+    /** Adds the task's entry states. */
+    void addEntries();
+
+    void absorb(byte[] batch);
+
+    /** Expands some pending states, and returns false if there were none. */
+    boolean expand();
+
+    boolean hasOutgoing();
+
+    /** Whether so much is outgoing that it should leave now. */
+    boolean outgoingIsLarge();
+
+    /** Gives outgoing states away, at most a few megabytes of them. */
+    void drain(Outlet outlet);
+
+    /** Returns batches that hold everything. Nothing is outgoing, and nothing changes until the last has been taken. */
+    Iterator<byte[]> snapshot();
+
+    /**
+     * Counts some states and edges, once nothing is pending anywhere. Returns a tally for each configuration when it
+     * has counted all.
+     */
+    Optional<List<Tally>> countSome();
+
+    /** Returns the visited states of each configuration, in a new array. */
+    long[] states();
+
+    /** Returns how many markings have pending states. */
+    long pendingMarkings();
+
+    long memoryBytes();
+
+    /** Returns the goals that were met since the last call. An owner tells of each goal once. */
+    List<Sighting> takeSightings();
+
+    /** Returns a sample of about this many edges. */
+    Sample takeSample(int size);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,299 @@
+package org.reachline.shard.timed;
+
+import static org.reachline.clocks.Sets.EMPTY;
+import static org.reachline.symbolic.RecordTable.NONE;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.ClockSets;
+import org.reachline.graph.Tally;
+import org.reachline.shard.Sample;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.shard.Sighting;
+import org.reachline.symbolic.Layout;
+import org.reachline.symbolic.MarkingKeys;
+import org.reachline.symbolic.MarkingStore;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryAccount;
+import org.reachline.task.MemoryPool;
+
+/**
+ * One owner's markings, and the path of each set through it: offered to its marking, reduced to what is new, expanded,
+ * and offered again, here or by a batch to another owner.
+ *
+ * <p>Other owners' markings are in the same store. What they are offered gathers there, united, until it is drained.
+ * Adding a set twice changes nothing, so states and edges are counted once, at the end.
+ */
+final class ClockSetShards implements Shards {
+    /** Work is counted in words of new nodes. A visit costs about this much besides. */
+    private static final int WORK_PER_VISIT = 40;
+
+    private static final int WORK_PER_SLICE = 30_000;
+    private static final int MARKINGS_PER_COUNT = 64;
+
+    /** A marking's tag is 0, or its shard plus 1. */
+    private static final int NO_SHARD = 0;
+
+    private final MemoryAccount memory;
+    private final SetGraph graph;
+    private final ClockSets sets;
+    private final MarkingStore markings;
+    private final Frontier frontier = new Frontier();
+    private final Outbox outbox;
+    private final EdgeSampler sampler = new EdgeSampler();
+    private final EdgeCensus census;
+    private final long[] states;
+    private final Set<Goal> goalsMet = new HashSet<>();
+    private final List<Sighting> sightings = new ArrayList<>();
+    private final IntArrayList targets = new IntArrayList();
+    private final Consumer<Goal> sight = this::sight;
+    private final SetGraph.Sink offerSuccessors = (target, layout, set) -> targets.add(offer(target, layout, set));
+    private final IntArrayList key = new IntArrayList();
+    private final IntArrayList moves = new IntArrayList();
+    private final boolean[] deadlocked;
+    private ShardMap map = new ShardMap(new byte[0], new short[0]);
+    private ShardFunction function;
+    private int self;
+    private int lastCounted = NONE;
+
+    ClockSetShards(MarkingKeys keys, MemoryPool pool) {
+        memory = new MemoryAccount(pool);
+        try {
+            graph = new SetGraph(keys, memory);
+            markings = new MarkingStore(graph, memory);
+        } catch (RuntimeException | Error failure) {
+            memory.close();
+            throw failure;
+        }
+        sets = graph.sets();
+        states = new long[keys.nets().size()];
+        deadlocked = new boolean[states.length];
+        outbox = new Outbox(graph, markings, this::release);
+        census = new EdgeCensus(graph);
+        function = new ShardFunction(keys, map.function());
+    }
+
+    @Override
+    public void assign(ShardMap newMap, int newSelf) {
+        boolean sameShards = Arrays.equals(map.function(), newMap.function());
+        map = newMap;
+        self = newSelf;
+        function = sameShards ? function : new ShardFunction(graph.keys(), map.function());
+        frontier.clear();
+        outbox.clear();
+        for (int marking = markings.next(NONE); marking != NONE; marking = markings.next(marking)) {
+            if (!sameShards) {
+                markings.setTag(marking, NO_SHARD);
+            }
+            if (markings.visited(marking) != EMPTY || markings.pending(marking) != EMPTY) {
+                markings.readKey(marking, key);
+                int owner = ownerOf(marking, key);
+                if (owner != self) {
+                    outbox.add(owner, marking);
+                } else if (markings.pending(marking) != EMPTY) {
+                    frontier.add(marking, markings.visited(marking) != EMPTY);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void addEntries() {
+        graph.keys().nets().task().entries().forEach(entry -> graph.entry(entry, this::offer));
+    }
+
+    @Override
+    public void absorb(byte[] batch) {
+        collectIfDue();
+        BatchReader.read(batch, graph, (arrived, layout, visited, pending) -> {
+            if (visited != EMPTY) {
+                int marking = markings.intern(arrived);
+                int owner = ownerOf(marking, arrived);
+                if (owner != self && holdsNothing(marking)) {
+                    outbox.add(owner, marking);
+                }
+                count(marking, markings.restore(marking, layout, visited));
+            }
+            if (pending != EMPTY) {
+                offer(arrived, layout, pending);
+            }
+        });
+    }
+
+    @Override
+    public boolean expand() {
+        boolean any = frontier.size() > 0;
+        for (long work = 0; work < WORK_PER_SLICE && frontier.size() > 0; ) {
+            collectIfDue();
+            work += visit(frontier.next());
+        }
+        return any;
+    }
+
+    private int visit(int marking) {
+        int wordsBefore = sets.youngWords();
+        int fresh = markings.visit(marking);
+        targets.clear();
+        if (fresh != EMPTY) {
+            count(marking, sets.size(fresh));
+            examine(marking, fresh);
+            graph.expand(key, moves, fresh, offerSuccessors);
+        }
+        int work = WORK_PER_VISIT + sets.youngWords() - wordsBefore;
+        sampler.record(marking, targets, work);
+        return work;
+    }
+
+    /** Reads a marking's key and moves, and notes the goals that some of its states meet. */
+    private void examine(int marking, int set) {
+        markings.readKey(marking, key);
+        markings.readMoves(marking, key, set, moves, sight);
+        int configuration = key.getInt(0);
+        if (!deadlocked[configuration] && graph.anyDeadlock(moves, set)) {
+            deadlocked[configuration] = true;
+            sight(new Goal(Goal.Kind.DEADLOCK, configuration, 0));
+        }
+    }
+
+    private int offer(IntArrayList target, Layout layout, int set) {
+        int marking = markings.intern(target);
+        int owner = ownerOf(marking, target);
+        if (owner != self) {
+            if (holdsNothing(marking)) {
+                outbox.add(owner, marking);
+            }
+        } else if (markings.pending(marking) == EMPTY) {
+            frontier.add(marking, markings.visited(marking) != EMPTY);
+        }
+        markings.offer(marking, layout, set);
+        return marking;
+    }
+
+    private int ownerOf(int marking, IntArrayList itsKey) {
+        if (markings.tag(marking) == NO_SHARD) {
+            markings.setTag(marking, function.shardOf(itsKey) + 1);
+        }
+        return map.owners()[markings.tag(marking) - 1];
+    }
+
+    private boolean holdsNothing(int marking) {
+        return markings.visited(marking) == EMPTY && markings.pending(marking) == EMPTY;
+    }
+
+    private void count(int marking, long gained) {
+        int configuration = markings.configuration(marking);
+        states[configuration] = Math.addExact(states[configuration], gained);
+    }
+
+    /** Forgets the states of a marking that has left in a batch. */
+    private void release(int marking) {
+        count(marking, -sets.size(markings.visited(marking)));
+        markings.clear(marking);
+    }
+
+    private void sight(Goal goal) {
+        if (goalsMet.add(goal)) {
+            sightings.add(new Sighting(goal, graph.keys().unpack(key).marking()));
+        }
+    }
+
+    private void collectIfDue() {
+        markings.collectIfDue((_, _) -> {});
+    }
+
+    @Override
+    public boolean hasOutgoing() {
+        return outbox.size() > 0;
+    }
+
+    @Override
+    public boolean outgoingIsLarge() {
+        return outbox.isLarge();
+    }
+
+    @Override
+    public void drain(Outlet outlet) {
+        outbox.drain(outlet);
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+        return new AbstractIterator<>() {
+            private int marking = markings.next(NONE);
+
+            @Override
+            protected byte @Nullable [] computeNext() {
+                if (marking == NONE) {
+                    return endOfData();
+                }
+                BatchWriter batch = new BatchWriter(graph, markings);
+                for (; marking != NONE && !batch.full(); marking = markings.next(marking)) {
+                    if (!holdsNothing(marking)) {
+                        batch.add(marking);
+                    }
+                }
+                return batch.finish();
+            }
+        };
+    }
+
+    @Override
+    public Optional<List<Tally>> countSome() {
+        for (int counted = 0; counted < MARKINGS_PER_COUNT; counted++) {
+            int marking = markings.next(lastCounted);
+            if (marking == NONE) {
+                return Optional.of(census.tallies());
+            }
+            lastCounted = marking;
+            collectIfDue();
+            if (markings.visited(marking) != EMPTY) {
+                examine(marking, markings.visited(marking));
+                census.add(key.getInt(0), moves, markings.visited(marking));
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public long[] states() {
+        return states.clone();
+    }
+
+    @Override
+    public long pendingMarkings() {
+        return frontier.size();
+    }
+
+    @Override
+    public long memoryBytes() {
+        return memory.heldBytes();
+    }
+
+    @Override
+    public List<Sighting> takeSightings() {
+        List<Sighting> taken = List.copyOf(sightings);
+        sightings.clear();
+        return taken;
+    }
+
+    @Override
+    public Sample takeSample(int size) {
+        return sampler.take(markings, size);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}

@@ -1,0 +1,43 @@
+package org.reachline.shard.timed;
+
+import java.util.List;
+import org.reachline.semantics.Nets;
+import org.reachline.shard.Division;
+import org.reachline.shard.Sample;
+import org.reachline.shard.Shards;
+import org.reachline.shard.StateSpace;
+import org.reachline.symbolic.MarkingKeys;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+
+/** A task's states as markings with sets of clock values. It suits every task, and needs no preparation. Immutable. */
+public final class ClockSetSpace implements StateSpace {
+    /** With fewer, an owner mostly waits for the others, and expands sets that are still thin. */
+    private static final int PENDING_MARKINGS_PER_OWNER = Integer.getInteger("perOwner", 100);
+
+    private final MarkingKeys keys;
+
+    public ClockSetSpace(Task task) {
+        keys = new MarkingKeys(new Nets(task));
+    }
+
+    @Override
+    public Task task() {
+        return keys.nets().task();
+    }
+
+    @Override
+    public Shards newShards(MemoryPool memory) {
+        return new ClockSetShards(keys, memory);
+    }
+
+    @Override
+    public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
+        return new PlaceSelection(keys, samples).divide(owners, currentFunction);
+    }
+
+    @Override
+    public int usefulOwners(long pendingMarkings) {
+        return Math.clamp(pendingMarkings / PENDING_MARKINGS_PER_OWNER, 1, Integer.MAX_VALUE);
+    }
+}

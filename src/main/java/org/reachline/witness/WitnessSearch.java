@@ -1,0 +1,155 @@
+package org.reachline.witness;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.reachline.clocks.Sets.EMPTY;
+import static org.reachline.symbolic.RecordTable.NONE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.reachline.semantics.Nets;
+import org.reachline.shard.Sighting;
+import org.reachline.symbolic.Layout;
+import org.reachline.symbolic.MarkingKeys;
+import org.reachline.symbolic.MarkingStore;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryAccount;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+
+/**
+ * Searches forwards, with sets of clock values, until it has a path to each of some goals. One thread uses it at a time.
+ *
+ * <p>It would visit every state in the end, but the {@link SearchOrder} makes that very rare.
+ */
+public final class WitnessSearch implements AutoCloseable {
+    private static final int VISITS_PER_SLICE = 256;
+
+    private final MemoryAccount memory;
+    private final SetGraph graph;
+    private final MarkingStore markings;
+    private final VisitLog log;
+    private final SearchOrder order;
+    private final PathBuilder paths;
+    private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
+    private final List<Witness> found = new ArrayList<>();
+    private final List<Goal> met = new ArrayList<>();
+    private final IntArrayList key = new IntArrayList();
+    private final IntArrayList moves = new IntArrayList();
+
+    /** By a marking's tag: the last of its arrivals that are not yet visited. */
+    private final IntArrayList lastArrivals = IntArrayList.of(VisitLog.NONE);
+
+    private long movesLeft = Witness.MAX_MOVES;
+    private boolean cutOff;
+
+    /** Each sighting is of a reachable state. Throws {@link org.reachline.task.NoVerdictException} without memory. */
+    public WitnessSearch(Task task, List<Sighting> sightings, MemoryPool pool) {
+        sightings.forEach(sighting -> wanted.put(sighting.goal(), sighting));
+        memory = new MemoryAccount(pool);
+        try {
+            graph = new SetGraph(new MarkingKeys(new Nets(task)), memory);
+            markings = new MarkingStore(graph, memory);
+            log = new VisitLog(memory);
+            order = new SearchOrder(graph.keys(), markings, memory);
+            paths = new PathBuilder(graph, markings, log);
+            task.entries().forEach(entry -> graph.entry(entry, (at, layout, set) -> offer(VisitLog.NONE, at, layout, set)));
+        } catch (RuntimeException | Error failure) {
+            memory.close();
+            throw failure;
+        }
+    }
+
+    /** Returns the witnesses so far. */
+    public List<Witness> found() {
+        return List.copyOf(found);
+    }
+
+    public boolean finished() {
+        return wanted.isEmpty();
+    }
+
+    public long visits() {
+        return log.size();
+    }
+
+    /** Does a bounded amount of work, or builds some paths. */
+    public void advance() {
+        for (int visits = 0; visits < VISITS_PER_SLICE && !finished(); visits++) {
+            markings.collectIfDue(log::keep);
+            int marking = order.next(wanted.values().iterator().next());
+            if (marking != NONE) {
+                visit(marking);
+            } else {
+                checkState(cutOff, "no path leads to a goal that was met");
+                wanted.keySet().forEach(this::leaveOutTrace);
+                wanted.clear();
+            }
+        }
+    }
+
+    private void visit(int marking) {
+        int arrival = lastArrivals.set(markings.tag(marking), VisitLog.NONE);
+        int depth = log.arrival(arrival).depth();
+        if (depth > movesLeft) {
+            cutOff = true;
+            markings.visit(marking);
+            return;
+        }
+        int fresh = markings.visit(marking);
+        if (fresh == EMPTY) {
+            return;
+        }
+        order.expanded(marking);
+        int visit = log.add(new VisitLog.Visit(marking, markings.layout(marking).id, fresh, arrival, depth));
+        markings.readKey(marking, key);
+        met.clear();
+        markings.readMoves(marking, key, fresh, moves, met::add);
+        Goal deadlock = new Goal(Goal.Kind.DEADLOCK, key.getInt(0), 0);
+        if (wanted.containsKey(deadlock) && graph.anyDeadlock(moves, fresh)) {
+            met.add(deadlock);
+        }
+        graph.expand(key, moves, fresh, (target, layout, set) -> offer(visit, target, layout, set));
+        for (Goal goal : met) {
+            if (wanted.remove(goal) != null) {
+                reach(goal, visit, depth);
+            }
+        }
+    }
+
+    private void reach(Goal goal, int visit, int depth) {
+        if (depth > movesLeft) {
+            leaveOutTrace(goal);
+        } else {
+            found.add(paths.build(goal, visit));
+            movesLeft -= found.getLast().moves().size();
+        }
+    }
+
+    private void leaveOutTrace(Goal goal) {
+        found.add(Witness.withoutTrace(goal, graph.keys().nets().task().entries().getFirst()));
+    }
+
+    private void offer(int parent, IntArrayList target, Layout layout, int set) {
+        int marking = markings.intern(target);
+        if (markings.tag(marking) == 0) {
+            markings.setTag(marking, lastArrivals.size());
+            lastArrivals.add(VisitLog.NONE);
+        }
+        boolean wasIdle = markings.pending(marking) == EMPTY;
+        markings.offer(marking, layout, set);
+        lastArrivals.set(markings.tag(marking), log.arrive(parent, lastArrivals.getInt(markings.tag(marking))));
+        if (wasIdle) {
+            order.add(marking, target);
+        }
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}

@@ -12,10 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.canonical.CanonicalTask;
-import org.reachline.check.CanonicalTasks;
+import org.reachline.check.TaskSpaces;
 import org.reachline.compose.Compositions;
 import org.reachline.explore.node.LocalExplorer;
-import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
@@ -38,7 +37,7 @@ class MethodAgreementTest {
 
     @Test
     void everyMethodAnswersLikeTheInterpreter(@TempDir Path folder) {
-        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new CanonicalTasks(Store.NONE))) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                     .parallel()
                     .mapToObj(seed -> disagreement(seed, explorer))
@@ -54,7 +53,7 @@ class MethodAgreementTest {
     @ParameterizedTest
     @ValueSource(longs = {81_508, 117_666, 159_240})
     void soDoTheyOnRareModels(long seed, @TempDir Path folder) {
-        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new CanonicalTasks(Store.NONE))) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             assertThat(disagreement(seed, explorer)).isEmpty();
         }
     }

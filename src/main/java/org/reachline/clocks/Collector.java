@@ -5,7 +5,6 @@ import static org.reachline.clocks.NodeStore.HEADER_WORDS;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.child;
 
-
 import java.util.Arrays;
 import org.reachline.task.MemoryAccount;
 

@@ -133,7 +133,8 @@ final class TimeElapse {
             long high = Math.min(Sets.high(set), rule.firstDue - 1);
             return Sets.low(set) > high
                     ? EMPTY
-                    : Sets.leaf((int) Math.min(Sets.low(set) + wait, rule.stop), (int) Math.min(high + wait, rule.stop));
+                    : Sets.leaf(
+                            (int) Math.min(Sets.low(set) + wait, rule.stop), (int) Math.min(high + wait, rule.stop));
         }
         long key = OperationCache.key(set, rule.id);
         int slot = cache.slot(key + (wait << 13));

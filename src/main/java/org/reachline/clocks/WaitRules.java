@@ -22,7 +22,10 @@ final class WaitRules {
     private record Position(int level, List<Box> due, boolean jumps) {}
 
     private record Description(
-            long stop, LongArrayList ends, List<@Nullable WaitRule> below, @Nullable Activity activity) {}
+            long stop,
+            LongArrayList ends,
+            List<@Nullable WaitRule> below,
+            @Nullable Activity activity) {}
 
     private WaitRules(Interner interner, long[] stops) {
         this.interner = interner;

@@ -13,6 +13,9 @@ public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
         BitSet union = BitSet.valueOf(fired);
         union.or(BitSet.valueOf(other.fired));
         return new Tally(
-                states + other.states, edges + other.edges, union.toLongArray(), switchOnly || other.switchOnly);
+                Math.addExact(states, other.states),
+                Math.addExact(edges, other.edges),
+                union.toLongArray(),
+                switchOnly || other.switchOnly);
     }
 }

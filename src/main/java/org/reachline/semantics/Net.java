@@ -30,7 +30,13 @@ public final class Net {
     private final int[] causalRanks;
 
     /** A transition's lists as arrays. */
-    record Arcs(Take[] takes, Take[] timedTakes, Transition.Put[] puts, Transition.Test[] tests, int[][] triggers, boolean needsAll) {
+    record Arcs(
+            Take[] takes,
+            Take[] timedTakes,
+            Transition.Put[] puts,
+            Transition.Test[] tests,
+            int[][] triggers,
+            boolean needsAll) {
         static Arcs of(Transition transition) {
             int[][] triggers = new int[transition.triggers().size()][];
             for (int name = 0; name < triggers.length; name++) {
@@ -38,7 +44,9 @@ public final class Net {
             }
             return new Arcs(
                     transition.takes().toArray(new Take[0]),
-                    transition.takes().stream().filter(take -> take.earliest() > 0 || take.hasDeadline()).toArray(Take[]::new),
+                    transition.takes().stream()
+                            .filter(take -> take.earliest() > 0 || take.hasDeadline())
+                            .toArray(Take[]::new),
                     transition.puts().toArray(new Transition.Put[0]),
                     transition.tests().toArray(new Transition.Test[0]),
                     triggers,

@@ -3,8 +3,8 @@ package org.reachline.symbolic;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.clocks.Sets.EMPTY;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -106,7 +106,9 @@ final class MoveCompiler implements StepRelation.Visitor {
         steps.visitSteps();
         for (int index = 0; index < openSwitches.size(); index++) {
             Label.Reconfiguration change = reconfiguration(openSwitches.getInt(index));
-            add(effects.ofSwitch(keepsClock(openSwitches.getInt(index)) ? own : effects.instant(layout), change), change);
+            add(
+                    effects.ofSwitch(keepsClock(openSwitches.getInt(index)) ? own : effects.instant(layout), change),
+                    change);
         }
     }
 

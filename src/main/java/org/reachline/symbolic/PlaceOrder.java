@@ -31,8 +31,8 @@ public final class PlaceOrder {
     public PlaceOrder(Nets nets) {
         firstOfConfiguration = new int[nets.size() + 1];
         for (int configuration = 0; configuration < nets.size(); configuration++) {
-            firstOfConfiguration[configuration + 1] =
-                    firstOfConfiguration[configuration] + nets.get(configuration).placeCount();
+            firstOfConfiguration[configuration + 1] = firstOfConfiguration[configuration]
+                    + nets.get(configuration).placeCount();
         }
         kept = new DisjointSets(firstOfConfiguration[nets.size()]);
         for (Switch change : nets.task().model().switches()) {
@@ -54,7 +54,8 @@ public final class PlaceOrder {
             placesInOrder[configuration] = IntStream.range(0, net.placeCount())
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
-                            .thenComparingInt(place -> sign * instanceRanks[instanceOfClass[classOf(configuration, place)]])
+                            .thenComparingInt(
+                                    place -> sign * instanceRanks[instanceOfClass[classOf(configuration, place)]])
                             .thenComparingInt(place -> classOf(configuration, place)))
                     .mapToInt(Integer::intValue)
                     .toArray();

@@ -105,12 +105,14 @@ public final class SetGraph {
 
     /** Whether a set has a state that only switches leave. */
     public boolean anyOnlySwitching(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) > 0 && effects.timing(moves.getInt(TIMING)).anyStuck(set);
+        return moves.getInt(OPEN_SWITCHES) > 0
+                && effects.timing(moves.getInt(TIMING)).anyStuck(set);
     }
 
     /** Whether a set has a state that no edge leaves. */
     public boolean anyDeadlock(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) == 0 && effects.timing(moves.getInt(TIMING)).anyStuck(set);
+        return moves.getInt(OPEN_SWITCHES) == 0
+                && effects.timing(moves.getInt(TIMING)).anyStuck(set);
     }
 
     /**

@@ -43,7 +43,8 @@ final class PathBuilder {
         List<Move> backwards = new ArrayList<>();
         while ((at = parentOf(at, state)) != VisitLog.NONE) {
             if (backwards.size() == Witness.MAX_MOVES) {
-                return Witness.withoutTrace(goal, graph.keys().nets().task().entries().getFirst());
+                return Witness.withoutTrace(
+                        goal, graph.keys().nets().task().entries().getFirst());
             }
             State target = state;
             state = graph.pick(key, open(at), log.visit(at).set(), subset -> leadsTo(subset, target));
@@ -57,7 +58,9 @@ final class PathBuilder {
     private int parentOf(int visit, State state) {
         graph.keys().pack(state.configuration(), state.marking(), wantedKey);
         List<Integer> parents = new ArrayList<>();
-        for (int index = log.visit(visit).arrival(); index != VisitLog.NONE; index = log.arrival(index).earlier()) {
+        for (int index = log.visit(visit).arrival();
+                index != VisitLog.NONE;
+                index = log.arrival(index).earlier()) {
             int parent = log.arrival(index).parent();
             if (parent != VisitLog.NONE) {
                 parents.add(parent);

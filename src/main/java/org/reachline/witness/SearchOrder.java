@@ -63,7 +63,9 @@ final class SearchOrder {
 
     /** Returns a marking with pending states, or none if there is none. */
     int next(Sighting goal) {
-        if (++turns > TURNS_BEFORE_GUIDANCE && guide != goal && (guide == null || turns - guidedSince > markings.size() / 16)) {
+        if (++turns > TURNS_BEFORE_GUIDANCE
+                && guide != goal
+                && (guide == null || turns - guidedSince > markings.size() / 16)) {
             guideTo(goal);
         }
         int guided = guide != null && turns % 2 == 0 ? dequeue(byDistance) : NONE;

@@ -45,7 +45,8 @@ final class VisitLog {
     int add(Visit visit) {
         memory.take(VISIT_INTS * BYTES_PER_INT);
         visits.addElements(
-                visits.size(), new int[] {visit.marking(), visit.layout(), visit.set(), visit.arrival(), visit.depth()});
+                visits.size(),
+                new int[] {visit.marking(), visit.layout(), visit.set(), visit.arrival(), visit.depth()});
         return size() - 1;
     }
 

@@ -57,7 +57,8 @@ public final class WitnessSearch implements AutoCloseable {
             log = new VisitLog(memory);
             order = new SearchOrder(graph.keys(), markings, memory);
             paths = new PathBuilder(graph, markings, log);
-            task.entries().forEach(entry -> graph.entry(entry, (at, layout, set) -> offer(VisitLog.NONE, at, layout, set)));
+            task.entries()
+                    .forEach(entry -> graph.entry(entry, (at, layout, set) -> offer(VisitLog.NONE, at, layout, set)));
         } catch (RuntimeException | Error failure) {
             memory.close();
             throw failure;
@@ -131,7 +132,8 @@ public final class WitnessSearch implements AutoCloseable {
     }
 
     private void leaveOutTrace(Goal goal) {
-        found.add(Witness.withoutTrace(goal, graph.keys().nets().task().entries().getFirst()));
+        found.add(
+                Witness.withoutTrace(goal, graph.keys().nets().task().entries().getFirst()));
     }
 
     private void offer(int parent, IntArrayList target, Layout layout, int set) {

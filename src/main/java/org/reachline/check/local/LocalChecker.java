@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.reachline.check.CanonicalTasks;
 import org.reachline.check.Job;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
@@ -54,7 +54,7 @@ public final class LocalChecker implements AutoCloseable {
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = new MemoryPool(memoryBytes);
         planner = new Planner(store, memory, Savings.forCommand(threads));
-        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new CanonicalTasks(store));
+        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces());
         runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
         sharedRuns = new SharedRuns(runner);
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import org.reachline.check.CanonicalTasks;
+import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.Savings;
@@ -45,7 +45,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory, Savings.forNode());
-        explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new CanonicalTasks(store));
+        explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new TaskSpaces());
         disk = new DiskWatch(folder, explorer);
         drivers = new DriverThreads(threads);
     }

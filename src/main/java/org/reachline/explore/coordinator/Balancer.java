@@ -1,176 +1,176 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
-import org.reachline.explore.group.Group;
 import org.reachline.explore.group.Session;
-import org.reachline.explore.message.Counts;
-import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.table.Shape;
+import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Seat;
+import org.reachline.shard.Division;
+import org.reachline.shard.ShardMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Decides who owns the states. A narrow graph stays on one worker and a wide one is spread over all, by as few of a
- * state's lowest bits as share it out evenly, and in proportion to the workers' speed. Used by the coordinator's
- * thread.
- *
- * <p>New weights move few states. Any other change sends every state again, so states are gathered only once being
- * spread has wasted as much time. Nothing else changes while the frontier is running out.
- */
+/** Decides which workers own which shards, and when that is worth changing. Used by the coordinator's thread. */
 final class Balancer {
-    private static final int SAMPLE_STATES = 1 << 14;
-    private static final int NETWORK_WIDTH_FACTOR = 8;
+    private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
-    private static final long RESTORE_NANOS_PER_STATE = 80;
-    private static final long MIN_WASTE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long EARLY_STATES_PER_OWNER = 1 << 19;
-    private static final int WORTHWHILE_BITS = 3;
-    private static final double LEAST_SHARE_OF_WIDEST = 0.75;
-    private static final double MAX_SKEW = 1.4;
-    private static final double MAX_SLOWNESS = 1.2;
+    /** The frontier swings widely, so its recent peak counts. That halves in this time. */
+    private static final double PEAK_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final Group group;
-    private final Shape shape;
-    private final long wideStates;
-    private final long soloStates;
-    private Layout layout;
-    private int leastOwnerBits = 1;
-    private long narrowSinceNanos;
-    private long widestStates;
-    private long surveyedStates;
-    private long timingNanos;
-    private long exploringSinceNanos;
-    private long patienceNanos = MIN_WASTE_NANOS;
+    /** A group shrinks by itself once it is this many times as large as is useful. */
+    private static final int EXCESS_TO_SHRINK = 4;
 
-    /** The first layout has this epoch, and uses every worker if {@code spread} is set or the checkpoint is large. */
-    Balancer(Session session, Shape shape, Manifest base, boolean spread, int epoch) {
-        this.shape = shape;
-        group = session.group();
-        timingNanos = session.environment().limits().timingNanos();
-        int wide = session.environment().limits().wideStates();
-        wideStates = (long) wide * (group.nodes() > 1 ? NETWORK_WIDTH_FACTOR : 1) + (long) wide / 16 * group.workers();
-        // Only other nodes bring more memory.
-        soloStates = group.nodes() == 1
-                ? Long.MAX_VALUE
-                : session.environment().memory().limitBytes() / 8 / shape.bytes();
-        int owners = spread || base.states() >= 4 * wideStates ? group.workers() : 1;
-        layout = new Layout(epoch, Math.min(base.ownerBits(), shape.stateBits()), equalWeights(owners), false);
+    private static final double GROWTH_AT_ONCE = 1.5;
+    private static final double BALANCED_UTILISATION = 0.8;
+    private static final double LEAST_GAIN = Double.parseDouble(System.getProperty("gain", "1.25"));
+    private static final int SEARCHING_PER_PAUSE = 8;
+    private static final int SAMPLES_PER_OWNER = 60;
+    private static final int LEAST_SAMPLES = 2_000;
+    private static final int MOST_SAMPLES = 10_000;
+    private static final double SLOWEST = 0.5;
+    private static final double FASTEST = 1.5;
+
+    private final Session session;
+    private Order.Assign current;
+    private double peakPending;
+    private long peakNanos;
+    private long surveyedNanos;
+    private long busyNanosAtSurvey;
+    private long pauseNanos;
+
+    Balancer(Session session, List<Seat> owners, byte[] function, long pendingMarkings) {
+        this.session = session;
+        current = new Order.Assign(1, owners, ShardMap.even(function, owners.size()));
+        peakPending = (double) pendingMarkings;
+        peakNanos = session.nanoTime();
+        surveyedNanos = peakNanos;
     }
 
-    Layout layout() {
-        return layout;
+    Order.Assign current() {
+        return current;
     }
 
-    /** Returns how many states each of this many workers should add to a survey. */
-    int sampleStates(int workers) {
-        return Math.ceilDiv(SAMPLE_STATES, workers);
+    void observe(long pendingMarkings) {
+        long now = session.nanoTime();
+        peakPending = Math.max(
+                (double) pendingMarkings, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
+        peakNanos = now;
     }
 
-    /** Starts the clocks of a layout that has just been restored. */
-    void exploringFrom(long nowNanos) {
-        exploringSinceNanos = nowNanos;
-        narrowSinceNanos = nowNanos;
+    int usefulOwners() {
+        return session.space().usefulOwners((long) peakPending);
     }
 
-    /** Takes note of each poll's counts. */
-    void observe(Counts counts, long nowNanos) {
-        widestStates = Math.max(widestStates, counts.open());
-        if (counts.open() > wideStates / 8) {
-            narrowSinceNanos = nowNanos;
+    /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
+    List<Seat> choose(List<Seat> available, boolean all) {
+        int present = current.owners().size();
+        int useful = usefulOwners();
+        boolean narrow = useful * (long) EXCESS_TO_SHRINK <= present || useful == 1;
+        int count = all && useful > 1 ? available.size() : narrow && waited() ? useful : Math.max(present, useful);
+        return available.subList(0, Math.min(count, available.size()));
+    }
+
+    /** Whether to take a survey, so as to move to some owners or to rebalance them. */
+    boolean wantsSurvey(List<Seat> wanted, long busyNanos, boolean moreJoining) {
+        List<Seat> owners = current.owners();
+        if (!new HashSet<>(wanted).containsAll(owners)) {
+            return true;
         }
-    }
-
-    /** Whether these counts suggest that another layout would be faster. */
-    boolean wantsSurvey(Counts counts, long nowNanos) {
-        if (layout.owners() == 1) {
-            return group.workers() > 1
-                    && (counts.visited() > soloStates
-                            || (counts.frontier() >= wideStates
-                                    && counts.visited() >= 4 * wideStates
-                                    && counts.visited() >= 2 * surveyedStates));
+        if (wanted.size() > owners.size()) {
+            return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
-        return staysNarrow(counts, nowNanos) || counts.visited() >= Math.max(4 * wideStates, 2 * surveyedStates);
+        double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
+        return owners.size() > 1 && waited() && utilisation < BALANCED_UTILISATION;
     }
 
-    private boolean staysNarrow(Counts counts, long nowNanos) {
-        return counts.visited() < soloStates / 2
-                && nowNanos - narrowSinceNanos > patienceNanos + counts.visited() * RESTORE_NANOS_PER_STATE;
+    /** Returns how many edges each owner should sample. */
+    int sampleSize(int wantedOwners) {
+        return Math.ceilDiv(
+                Math.clamp((long) SAMPLES_PER_OWNER * wantedOwners, LEAST_SAMPLES, MOST_SAMPLES),
+                current.owners().size());
     }
 
-    /** Takes on a better layout if a survey shows one, and returns whether it did. */
-    boolean reconsider(Counts counts, List<Note.Load> loads, long nowNanos) {
-        observe(counts, nowNanos);
-        surveyedStates = counts.visited();
-
-        if (layout.owners() == 1) {
-            return change(ownerBits(loads), equalWeights(group.workers()));
+    /** Returns the next assignment, to some owners, unless the present one is about as good. */
+    Optional<Order.Assign> propose(List<Seat> owners, List<Note.Surveyed> surveys, long busyNanos) {
+        LOG.debug("utilisation {}", (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1));
+        surveyedNanos = session.nanoTime();
+        busyNanosAtSurvey = busyNanos;
+        ShardMap map = current.map();
+        if (owners.size() == 1) {
+            return Optional.of(new Order.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
         }
-        if (staysNarrow(counts, nowNanos)) {
-            patienceNanos *= 2;
-            return change(shape.stateBits(), equalWeights(1));
+        Division division = session.space()
+                .divide(surveys.stream().map(Note.Surveyed::sample).toList(), owners.size(), map.function());
+        boolean sameShards = Arrays.equals(division.function(), map.function());
+        int[] newIndexes = current.owners().stream().mapToInt(owners::indexOf).toArray();
+        short[] present = new short[ShardMap.SHARDS];
+        for (int shard = 0; shard < present.length; shard++) {
+            present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
         }
-        boolean runningOut = counts.open() < LEAST_SHARE_OF_WIDEST * widestStates;
-        return !runningOut
-                && (spreadHotStates(counts, loads)
-                        || keepMoreAtHome(counts, loads)
-                        || relieveSlowOwners(counts, loads, nowNanos));
+        double[] speeds = speeds(owners, surveys);
+        short[] dealt = ShardDealer.deal(division.shares(), speeds, present);
+        boolean aboutAsGood = sameShards
+                && owners.equals(current.owners())
+                && ShardDealer.makespan(division.shares(), speeds, present)
+                        < LEAST_GAIN * ShardDealer.makespan(division.shares(), speeds, dealt);
+        LOG.debug(
+                "same {} places {} makespan {} took {}",
+                sameShards,
+                java.util.BitSet.valueOf(division.function()),
+                ShardDealer.makespan(division.shares(), speeds, dealt),
+                (session.nanoTime() - surveyedNanos) / 1000000);
+        return aboutAsGood
+                ? Optional.empty()
+                : Optional.of(new Order.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));
     }
 
-    /** While all are busy, or early in a layout, skew only shows which workers have run ahead. */
-    private boolean spreadHotStates(Counts counts, List<Note.Load> loads) {
-        boolean othersWait = counts.busiestNanos() > MAX_SKEW * counts.busyNanos() / layout.owners();
-        long found = loads.stream().mapToLong(Note.Load::found).sum();
-        boolean early = found <= Math.max(2 * EARLY_STATES_PER_OWNER * layout.owners(), counts.visited() * 2 / 3);
-        if (layout.ownerBits() == shape.stateBits() || early || !othersWait || skew(loads, found) <= MAX_SKEW) {
-            return false;
+    /** The workers have an assignment, for which they have held for some time. */
+    void adopt(Order.Assign assignment, long heldNanos, long busyNanos) {
+        LOG.debug(
+                "epoch {}: {} owners, after a pause of {} ms",
+                assignment.epoch(),
+                assignment.owners().size(),
+                heldNanos / 1_000_000);
+        current = assignment;
+        pauseNanos = heldNanos;
+        surveyedNanos = session.nanoTime();
+        busyNanosAtSurvey = busyNanos;
+    }
+
+    private boolean waited() {
+        return sinceSurveyNanos()
+                >= Math.max(session.environment().limits().surveyNanos(), SEARCHING_PER_PAUSE * pauseNanos);
+    }
+
+    private boolean paidForPause() {
+        return sinceSurveyNanos() >= 2 * pauseNanos;
+    }
+
+    private long sinceSurveyNanos() {
+        return session.nanoTime() - surveyedNanos;
+    }
+
+    /** Returns each owner's part of the group's speed. One that has done little counts as average. */
+    private static double[] speeds(List<Seat> owners, List<Note.Surveyed> surveys) {
+        double work =
+                surveys.stream().mapToLong(survey -> survey.sample().work()).sum() + 1.0;
+        double nanos = surveys.stream().mapToLong(Note.Surveyed::busyNanos).sum() + 1.0;
+        double prior = 1.0 / (2 * Math.max(1, surveys.size()));
+        Map<Integer, Double> byWorker = new HashMap<>();
+        for (Note.Surveyed survey : surveys) {
+            double speed = (survey.sample().work() / work + prior) / (survey.busyNanos() / nanos + prior);
+            byWorker.put(survey.worker(), Math.clamp(speed, SLOWEST, FASTEST));
         }
-        leastOwnerBits = layout.ownerBits() + Math.ceilDiv(shape.stateBits() - layout.ownerBits(), 3);
-        return change(ownerBits(loads), layout.weights());
-    }
-
-    /** Speeds matter only while some owner is kept busy. Each change is based on a longer timing than the last. */
-    private boolean relieveSlowOwners(Counts counts, List<Note.Load> loads, long nowNanos) {
-        if (group.nodes() == 1 || counts.busiestNanos() < Math.max(timingNanos, (nowNanos - exploringSinceNanos) / 2)) {
-            return false;
-        }
-        Speeds speeds = new Speeds(loads, layout.owners());
-        int[] weights = speeds.fairWeights();
-        if (speeds.nanosPerState(layout.weights()) <= MAX_SLOWNESS * speeds.nanosPerState(weights)) {
-            return false;
-        }
-        timingNanos *= 4;
-        layout = new Layout(layout.epoch() + 1, layout.ownerBits(), weights, true);
-        return true;
-    }
-
-    private boolean keepMoreAtHome(Counts counts, List<Note.Load> loads) {
-        if (counts.visited() > EARLY_STATES_PER_OWNER * layout.owners()) {
-            return false;
-        }
-        int bits = ownerBits(loads);
-        return bits <= layout.ownerBits() - Math.max(WORTHWHILE_BITS, layout.ownerBits() / 8)
-                && change(bits, layout.weights());
-    }
-
-    private boolean change(int ownerBits, int[] weights) {
-        layout = new Layout(layout.epoch() + 1, ownerBits, weights, false);
-        return true;
-    }
-
-    private int ownerBits(List<Note.Load> loads) {
-        return new OwnerBits(shape, loads).fewestFor(group.workers(), leastOwnerBits);
-    }
-
-    private static int[] equalWeights(int owners) {
-        return IntStream.range(0, owners).map(_ -> Speeds.FULL_WEIGHT).toArray();
-    }
-
-    /** Returns the most states that one owner has found, against what its weight gives it. */
-    private double skew(List<Note.Load> loads, long found) {
-        return loads.stream()
-                .mapToDouble(load -> load.found() / (found * layout.shareOf(load.worker())))
-                .max()
-                .orElse(1);
+        double[] speeds = owners.stream()
+                .mapToDouble(owner -> byWorker.getOrDefault(owner.number(), 1.0))
+                .toArray();
+        double sum = Arrays.stream(speeds).sum();
+        return Arrays.stream(speeds).map(speed -> speed / sum).toArray();
     }
 }

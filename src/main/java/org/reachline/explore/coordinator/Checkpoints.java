@@ -3,30 +3,33 @@ package org.reachline.explore.coordinator;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.StoredSegment;
+import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.Status;
+import org.reachline.explore.message.StoredFile;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves and finds a run's checkpoints. A manifest is written once all its segments are durable, and committed once it
- * is durable itself. Used by the coordinator's thread.
+ * Saves and finds a run's checkpoints. A manifest is written once all its files are durable, and committed once it is
+ * durable itself. Used by the coordinator's thread.
  */
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
@@ -36,47 +39,38 @@ final class Checkpoints {
     private final CheckpointLog log;
     private final Deque<Pointer> usable;
     private final Deque<Pointer> committed;
-    private final Set<Long> lost = new HashSet<>();
-    private final Map<Long, StoredSegment> secured = new LinkedHashMap<>();
-    private final Set<Long> unsecured = new HashSet<>();
-    private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private @Nullable Manifest waiting;
-    private boolean writing;
-    private int written;
-    private long cutNanos;
+    private final Map<Pointer, List<StoredFile>> filesOf = new HashMap<>();
+    private final Set<String> lost = new HashSet<>();
+    private @Nullable Draft draft;
+    private boolean committing;
+    private int lastNumber;
 
-    Checkpoints(Session session, Actor coordinator, CheckpointLog log, List<Pointer> pointers) {
+    /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
+    private record Draft(int number, Manifest manifest, List<Seat> owners, List<List<StoredFile>> parts) {}
+
+    Checkpoints(Session session, Actor coordinator, CheckpointLog log) {
         this.session = session;
         this.coordinator = coordinator;
         this.log = log;
-        usable = new ArrayDeque<>(pointers);
-        committed = new ArrayDeque<>(pointers);
+        usable = new ArrayDeque<>(Pointer.readAll(log.entries()));
+        committed = new ArrayDeque<>(usable);
     }
 
-    /** Whether a checkpoint is cut, and neither committed nor given up. */
+    /** Whether a checkpoint is begun, and neither committed nor given up. */
     boolean busy() {
-        return waiting != null || writing;
+        return draft != null || committing;
     }
 
-    /** Returns the time since the latest checkpoint was cut, or continued from. */
-    long sinceCutNanos() {
-        return session.environment().nanoTime() - cutNanos;
-    }
-
-    /** Notes that the workers are about to be told to cut a checkpoint. */
-    void cutting() {
-        cutNanos = session.environment().nanoTime();
-    }
-
-    /** Gives the newest checkpoint that is not known to be damaged, or nothing. */
-    void findNewest(Consumer<Optional<Manifest>> then) {
+    /** Gives the newest checkpoint that is not known to be damaged, or the empty one. */
+    void findNewest(Consumer<Manifest> then) {
+        draft = null;
         Pointer pointer = usable.peek();
         if (pointer == null) {
-            then.accept(Optional.empty());
+            then.accept(Manifest.EMPTY);
             return;
         }
         Runnable tryOlder = () -> {
-            LOG.warn("checkpoint {} is damaged, lost, or of another version", pointer.file());
+            LOG.warn("checkpoint {} is damaged or lost", pointer.file());
             usable.remove(pointer);
             findNewest(then);
         };
@@ -85,89 +79,94 @@ final class Checkpoints {
                         .read(pointer.file(), pointer.holders())
                         .thenApply(bytes -> Cbor.read(bytes, Manifest.class)),
                 manifest -> {
-                    if (!usable(manifest)) {
+                    filesOf.put(pointer, manifest.files());
+                    if (manifest.files().stream().anyMatch(file -> lost.contains(file.name()))) {
                         tryOlder.run();
                     } else {
-                        then.accept(Optional.of(manifest));
+                        then.accept(manifest);
                     }
                 },
                 _ -> tryOlder.run());
     }
 
-    private boolean usable(Manifest manifest) {
-        try {
-            session.graph(manifest.encoding());
-        } catch (IllegalArgumentException _) {
-            return false;
-        }
-        return manifest.segments().stream().noneMatch(segment -> lost.contains(segment.number()));
-    }
-
-    void markLost(long segment) {
-        lost.add(segment);
-    }
-
-    /** Makes later checkpoints continue this one. */
-    void continueFrom(Manifest manifest) {
-        cutNanos = session.environment().nanoTime();
-        waiting = null;
-        unsecured.clear();
-        secured.clear();
-        manifest.segments().forEach(segment -> secured.put(segment.number(), segment));
-        manifest.peers().forEach(peer -> peers.put(peer.name(), peer));
-    }
-
-    /** Starts a checkpoint of the segments so far and those just sealed. The manifest has all else. */
-    void begin(Manifest manifest, List<Note.Sealed> sealed) {
+    /** Begins a checkpoint of some owners' files, and returns its number. The manifest has all else. */
+    int begin(Manifest manifest, List<Seat> owners) {
         checkState(!busy(), "a checkpoint is under way");
-        sealed.forEach(segment -> unsecured.add(segment.segment()));
-        waiting = manifest;
-        writeIfSecured();
+        draft = new Draft(++lastNumber, manifest, owners, new ArrayList<>());
+        return lastNumber;
     }
 
-    void secured(StoredSegment segment) {
-        secured.put(segment.number(), segment);
-        unsecured.remove(segment.number());
-        session.group().peers(segment.holders()).forEach(peer -> peers.put(peer.name(), peer));
-        writeIfSecured();
+    /** Takes note of the files that workers have saved, or found to be lost. */
+    void record(Status status) {
+        for (Note note : status.notes()) {
+            if (note instanceof Note.Lost(String file)) {
+                lost.add(file);
+            } else if (note instanceof Note.NotSaved(int number, String cause) && isDraft(number)) {
+                LOG.warn("a checkpoint was not saved: {}", cause);
+                draft = null;
+            } else if (note instanceof Note.Saved(int number, List<StoredFile> files)) {
+                saved(number, files);
+            }
+        }
     }
 
-    private void writeIfSecured() {
-        if (waiting == null || !unsecured.isEmpty()) {
+    private boolean isDraft(int number) {
+        return draft != null && draft.number() == number;
+    }
+
+    private void saved(int number, List<StoredFile> files) {
+        Draft current = draft;
+        if (current == null || current.number() != number) {
+            delete(files);
             return;
         }
-        Manifest manifest = waiting.withSegments(List.copyOf(secured.values()), List.copyOf(peers.values()));
-        waiting = null;
-        writing = true;
-        String file = "manifest-" + session.attempt() + "-" + written++;
-        RunFiles files = session.files();
-        List<Peer> targets = session.group().copyTargets(session.environment().self());
-        CompletableFuture<Pointer> saved = files.write(file, Cbor.write(manifest))
-                .thenCompose(_ -> files.secure(file, targets))
-                .thenApply(holders ->
-                        new Pointer(Pointer.VERSION, session.group().plan().generation(), file, holders));
-        coordinator.await(saved, this::commit, this::giveUp);
+        current.parts().add(files);
+        if (current.parts().size() == current.owners().size()) {
+            draft = null;
+            write(current);
+        }
     }
 
-    private void commit(Pointer pointer) {
+    private void write(Draft whole) {
+        committing = true;
+        Manifest manifest = whole.manifest()
+                .withFiles(whole.parts().stream().flatMap(List::stream).toList());
+        String name = "manifest-" + session.attempt() + "-" + whole.number();
+        RunFiles files = session.files();
+        List<Peer> targets = CopyTargets.of(
+                session.environment().self(), whole.owners(), session.plan().spares());
+        CompletableFuture<Pointer> saved = files.write(name, Cbor.write(manifest))
+                .thenCompose(_ -> files.secure(name, targets))
+                .thenApply(holders -> new Pointer(Pointer.VERSION, name, holders));
+        coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
+    }
+
+    private void commit(Pointer pointer, Manifest manifest) {
         coordinator.await(
                 log.commit(Cbor.write(pointer)),
                 _ -> {
                     LOG.debug("committed {}", pointer.file());
-                    writing = false;
+                    committing = false;
+                    filesOf.put(pointer, manifest.files());
                     usable.push(pointer);
                     committed.push(pointer);
                     while (committed.size() > CheckpointLog.KEPT) {
                         Pointer old = committed.removeLast();
                         usable.remove(old);
                         session.files().delete(old.file(), old.holders());
+                        delete(filesOf.getOrDefault(old, List.of()));
+                        filesOf.remove(old);
                     }
                 },
                 this::giveUp);
     }
 
+    private void delete(List<StoredFile> files) {
+        files.forEach(file -> session.files().delete(file.name(), file.holders()));
+    }
+
     private void giveUp(Throwable cause) {
         LOG.warn("a checkpoint was not saved: {}", cause.toString());
-        writing = false;
+        committing = false;
     }
 }

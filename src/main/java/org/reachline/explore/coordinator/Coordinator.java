@@ -2,152 +2,176 @@ package org.reachline.explore.coordinator;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.encoding.Unboundedness;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Plan;
-import org.reachline.explore.table.Shape;
+import org.reachline.explore.message.Status;
+import org.reachline.semantics.Nets;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+import org.reachline.task.Share;
+import org.reachline.task.Witness;
 
 /**
- * Leads one attempt: starts the workers from the newest usable checkpoint, and again whenever stored states are lost or
- * the encoding is outgrown. From each start, a {@link Steering} takes them on.
+ * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
+ * turn out to be lost. A {@link SearchController} takes them to the counts. It then dismisses them, and finds the paths
+ * to what they sighted, also if they ended without a verdict.
  */
 public final class Coordinator extends Actor {
-    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
-    private static final int MAX_RECOVERIES = CheckpointLog.KEPT + 2;
+    /** A search that is over by then was bounded. */
+    private static final long PROOF_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The effort for the paths of a search that has no verdict. */
+    private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
     private final Session session;
     private final CheckOptions options;
     private final Waves waves;
+    private final Roster roster;
     private final Checkpoints checkpoints;
+    private final Ledger ledger = new Ledger();
     private final Handle handle;
-
-    /** Is null until the workers have been reset for a start. Until then their reports tell of the one before. */
-    private @Nullable Steering steering;
-
-    private int recoveries;
+    private final long startNanos;
+    private boolean proofTried;
+    private boolean filesLost;
+    private boolean searching = true;
+    private @Nullable Tracer tracer;
+    private @Nullable NoVerdictException noVerdict;
 
     /** The outcome is held back until {@code freed} completes. */
-    public Coordinator(Session session, CheckOptions options, CheckpointLog log, CompletableFuture<Void> freed) {
-        handle = new Handle(this, freed);
+    public Coordinator(Session session, Assignment assignment, CheckpointLog log, CompletableFuture<Void> freed) {
         this.session = session;
-        this.options = options;
-        waves = new Waves(session, this);
-        checkpoints = new Checkpoints(session, this, log, Pointer.readAll(log.entries()));
-        execute(this::recover);
-    }
-
-    /** Returns the plan of an attempt that continues the checkpoints in a log. */
-    public static Plan plan(Assignment assignment, CheckpointLog log) {
-        int generation = Pointer.readAll(log.entries()).stream()
-                .mapToInt(pointer -> pointer.generation() + 1)
-                .max()
-                .orElse(0);
-        return new Plan(
-                assignment.attempt(),
-                generation,
-                assignment.task(),
-                assignment.options().reuse(),
-                assignment.members(),
-                assignment.spares());
+        options = assignment.options();
+        handle = new Handle(this, assignment.members(), freed);
+        waves = new Waves(session, this, this::record);
+        roster = new Roster(session, waves);
+        checkpoints = new Checkpoints(session, this, log);
+        startNanos = session.nanoTime();
+        execute(() -> checkpoints.findNewest(this::startFrom));
     }
 
     public Exploration exploration() {
         return handle;
     }
 
-    private void recover() {
-        if (recoveries++ > MAX_RECOVERIES) {
-            throw new InterruptedAttemptException("stored states keep getting lost");
-        }
-        checkpoints.findNewest(found ->
-                startFrom(found.orElseGet(() -> Manifest.empty(session.graphs().chooseEncoding()))));
-    }
-
     private void startFrom(Manifest manifest) {
-        List<Order.Adoption> adoptions = Keepers.adoptions(manifest, session.group());
-        Shape shape = Shape.of(session.graph(manifest.encoding()));
-        Balancer balancer = new Balancer(
-                session, shape, manifest, options.spread() > 1, steering == null ? 1 : steering.unusedEpoch());
-        steering = null;
-        checkpoints.continueFrom(manifest);
-        waves.enlist(
-                adoptions.isEmpty()
-                        ? balancer.layout().owners()
-                        : session.group().workers(),
-                () -> waves.send(new Order.Reset(manifest.encoding(), adoptions, manifest.peers(), false), report -> {
-                    Ledger ledger = new Ledger(manifest, adoptions);
-                    Steering started =
-                            new Steering(session, options, waves, checkpoints, handle, this::leave, ledger, balancer);
-                    steering = started;
-                    if (absorb(report, ledger)) {
-                        started.arrange(manifest.states());
-                    }
-                }));
+        if (!searching) {
+            return;
+        }
+        ledger.continueFrom(manifest);
+        int useful = session.space().usefulOwners(manifest.pendingMarkings());
+        handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
+        SearchController.Parts parts =
+                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, this::finish);
+        int workers = options.spread() > 0 || !manifest.files().isEmpty() ? Integer.MAX_VALUE : 1;
+        roster.enlist(
+                handle.members(),
+                workers,
+                () -> new SearchController(session, options, parts, manifest).start(manifest));
     }
 
-    /** Records a report, and returns false if it made the attempt start again. */
-    private boolean absorb(Message.Report report, Ledger ledger) {
-        List<Note.Lost> lost = report.notesOf(Note.Lost.class);
-        List<Note.Outgrown> outgrown = report.notesOf(Note.Outgrown.class);
-        if (!lost.isEmpty()) {
-            lost.forEach(note -> checkpoints.markLost(note.segment()));
-            recover();
-        } else if (!outgrown.isEmpty()) {
-            LOG.debug("the encoding is outgrown at {}", handle.progress());
-            startFrom(Manifest.empty(session.graphs()
-                    .widen(ledger.encoding(), outgrown.getFirst().source())));
-        } else {
-            ledger.record(report);
-            handle.show(ledger.progress());
-            report.notesOf(Note.Secured.class).forEach(note -> checkpoints.secured(note.segment()));
-        }
-        return lost.isEmpty() && outgrown.isEmpty();
+    private void record(Status status) {
+        ledger.record(status);
+        checkpoints.record(status);
+        filesLost |= !status.notesOf(Note.Lost.class).isEmpty();
     }
 
     @Override
     protected void receive(Message message) {
         switch (message) {
-            case Message.Report report -> {
-                Consumer<Message.Report> then = waves.answered();
-                if (steering == null || absorb(report, steering.ledger())) {
-                    then.accept(report);
+            case Message.Report report -> waves.accept(report);
+            case Message.Failure failure -> {
+                if (searching || failure.reason() == NoVerdictException.Reason.CANCELLED) {
+                    fail(failure);
                 }
             }
-            case Message.Walked walked -> {
-                if (steering != null) {
-                    steering.accept(walked);
-                }
-            }
-            case Message.Failure failure -> fail(failure);
-            default -> fail(new Message.Failure(null, "aborted"));
+            default -> giveUp(Message.Failure.interrupted("aborted").toException());
         }
     }
 
     @Override
     protected long advance() {
+        if (tracer != null) {
+            tracer.advance();
+            return 0;
+        }
+        if (searching && filesLost) {
+            roster.dismissAll(() -> {
+                filesLost = false;
+                checkpoints.findNewest(this::startFrom);
+            });
+            filesLost = false;
+        } else if (searching && !proofTried && session.nanoTime() - startNanos > PROOF_AFTER_NANOS) {
+            proofTried = true;
+            Nets nets = new Nets(session.space().task());
+            Unboundedness.check(
+                    nets, nets.task().entries().stream().map(nets::declared).toList());
+        }
         return waves.advance();
+    }
+
+    /** No worker is needed for the paths, so none is waited for, and no fault of theirs matters any more. */
+    private void finish(boolean complete) {
+        searching = false;
+        List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
+        List<Sighting> goals = complete ? ledger.sightings() : ledger.faults().subList(0, 1);
+        trace(goals, Long.MAX_VALUE, witnesses -> {
+            leave();
+            handle.complete(new Outcome(complete, shares, witnesses, ledger.work()));
+        });
     }
 
     @Override
     protected void fail(Message.Failure failure) {
+        RuntimeException cause = failure.toException();
+        if (!searching
+                || !(cause instanceof NoVerdictException limit)
+                || limit.reason() == NoVerdictException.Reason.CANCELLED) {
+            giveUp(noVerdict == null ? cause : noVerdict);
+            return;
+        }
+        searching = false;
+        noVerdict = limit;
+        failure.sightings().forEach(ledger::add);
+        trace(ledger.sightings(), MOST_VISITS_AFTER_FAILURE, _ -> giveUp(limit));
+    }
+
+    /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
+    private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
+        handle.show(ledger.progress(Progress.Phase.TRACING, 1));
+        Runnable begin = () -> {
+            waves.cancelAll();
+            tracer = new Tracer(session, goals, mostVisits, then);
+        };
+        roster.dismissAll(begin);
+        if (tracer == null) {
+            waves.after(goals.isEmpty() ? 0 : TimeUnit.SECONDS.toNanos(1), begin);
+        }
+    }
+
+    private void giveUp(RuntimeException cause) {
+        List<Witness> found = tracer == null ? List.of() : tracer.found();
         leave();
-        handle.fail(failure);
+        handle.fail(cause instanceof NoVerdictException limit ? limit.withWitnesses(found) : cause);
     }
 
     private void leave() {
+        searching = false;
+        roster.dismissAll(() -> {});
+        if (tracer != null) {
+            tracer.close();
+        }
         end();
-        waves.tell(new Message.Stop());
     }
 }

@@ -16,11 +16,13 @@ final class Handle implements Exploration {
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> published;
     private volatile Progress progress = Progress.NONE;
+    private volatile List<Assignment.Member> members;
     private volatile boolean suspending;
 
     /** The outcome is held back until {@code freed} completes. */
-    Handle(Actor coordinator, CompletableFuture<Void> freed) {
+    Handle(Actor coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
         this.coordinator = coordinator;
+        this.members = members;
         published = freed.thenCompose(_ -> outcome);
     }
 
@@ -35,7 +37,9 @@ final class Handle implements Exploration {
     }
 
     @Override
-    public void resize(List<Assignment.Member> members) {}
+    public void resize(List<Assignment.Member> wanted) {
+        members = List.copyOf(wanted);
+    }
 
     @Override
     public void suspend() {
@@ -44,22 +48,26 @@ final class Handle implements Exploration {
 
     @Override
     public void cancel() {
-        coordinator.post(new Message.Failure(NoVerdictException.Reason.CANCELLED, "cancelled"));
+        coordinator.post(Message.Failure.noVerdict(NoVerdictException.Reason.CANCELLED, "cancelled"));
+    }
+
+    List<Assignment.Member> members() {
+        return members;
     }
 
     boolean suspending() {
         return suspending;
     }
 
-    void show(Progress progress) {
-        this.progress = progress;
+    void show(Progress shown) {
+        progress = shown;
     }
 
     void complete(Outcome answer) {
         outcome.complete(answer);
     }
 
-    void fail(Message.Failure failure) {
-        outcome.completeExceptionally(failure.toException());
+    void fail(RuntimeException failure) {
+        outcome.completeExceptionally(failure);
     }
 }

@@ -3,140 +3,152 @@ package org.reachline.explore.coordinator;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.reachline.explore.message.Counts;
-import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Slice;
+import org.reachline.explore.message.Status;
 import org.reachline.graph.Tally;
-import org.reachline.model.Configuration;
 import org.reachline.model.Model;
+import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
-import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
-/** What the coordinator knows of a run since it last started from a checkpoint, or from nothing. Used by its thread. */
+/** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
 final class Ledger {
-    private final Manifest base;
-    private final Map<Long, Integer> keepers = new HashMap<>();
-    private final Map<Goal, Note.Found> findings = new LinkedHashMap<>();
-    private List<Tally> tallies;
-    private Counts counts = Counts.NONE;
+    private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
+    private final List<List<Tally>> tallies = new ArrayList<>();
+    private Manifest base = Manifest.EMPTY;
+    private Status latest = Status.NONE;
+    private long sentBytes;
+    private long receivedBytes;
+    private long busyNanos;
+    private long networkBytes;
 
-    Ledger(Manifest base, List<Order.Adoption> adoptions) {
-        this.base = base;
-        tallies = base.tallies();
-        adoptions.forEach(adoption -> keepers.put(adoption.segment().number(), adoption.keeper()));
-        base.findings().forEach(found -> findings.put(found.goal(), found));
+    /** Starts again from a checkpoint. What was sighted stays true. */
+    void continueFrom(Manifest manifest) {
+        base = manifest;
+        latest = Status.NONE;
+        sentBytes = 0;
+        receivedBytes = 0;
+        busyNanos = manifest.busyNanos();
+        networkBytes = manifest.networkBytes();
+        manifest.sightings().forEach(this::add);
     }
 
-    byte[] encoding() {
-        return base.encoding();
+    /** Takes the answer to any wave. */
+    void record(Status status) {
+        sentBytes += status.sentBytes();
+        receivedBytes += status.receivedBytes();
+        busyNanos += status.busyNanos();
+        networkBytes += status.networkBytes();
+        status.notesOf(Note.Sighted.class).forEach(note -> add(note.sighting()));
+        status.notesOf(Note.Counted.class).forEach(note -> tallies.add(note.tallies()));
     }
 
-    Counts counts() {
-        return counts;
+    /** Takes the answer to a wave that reached every owner. */
+    void recordWhole(Status status) {
+        latest = status;
     }
 
-    void record(Message.Report report) {
-        counts = report.counts();
-        tallies = Message.Report.sum(base.tallies(), report.tallies());
-        report.notesOf(Note.Found.class).forEach(found -> findings.putIfAbsent(found.goal(), found));
+    void add(Sighting sighting) {
+        sightings.putIfAbsent(sighting.goal(), sighting);
     }
 
-    int keeperOf(long segment) {
-        return keepers.getOrDefault(segment, Slice.writerOf(segment));
+    long sentBytes() {
+        return sentBytes;
     }
 
-    /** Returns the state that was first found for each goal. */
-    List<Note.Found> findings() {
-        return List.copyOf(findings.values());
+    long receivedBytes() {
+        return receivedBytes;
     }
 
-    /** Returns the first deadlock or violation. */
-    Optional<Note.Found> firstFault() {
-        return findings.values().stream()
-                .filter(found -> found.goal().kind() != Goal.Kind.EXIT)
-                .findFirst();
+    /** Workers count at different times, so this alone does not prove that nothing is in flight. */
+    boolean seemsSettled() {
+        return latest.unsettled() == 0 && sentBytes == receivedBytes;
     }
 
-    Progress progress() {
-        long states = expanded() + counts.frontier();
-        int usefulCores = Math.clamp(counts.frontier() / 1_024, 1, 1_024);
+    long busyNanos() {
+        return busyNanos;
+    }
+
+    /** Returns the first sighting of each goal. */
+    List<Sighting> sightings() {
+        return List.copyOf(sightings.values());
+    }
+
+    /** Returns the sightings of deadlocks and violations. */
+    List<Sighting> faults() {
+        return sightings.values().stream()
+                .filter(sighting -> sighting.goal().kind() != Goal.Kind.EXIT)
+                .toList();
+    }
+
+    /** Returns how many workers have counted their states. */
+    int counted() {
+        return tallies.size();
+    }
+
+    Progress progress(Progress.Phase phase, int usefulCores) {
         return new Progress(
-                states, counts.frontier(), Progress.Phase.SEARCHING, expanded() / 1_500, usefulCores, states * 12);
+                Math.max(base.states(), latest.totalStates()),
+                latest.pendingMarkings(),
+                phase,
+                TimeUnit.NANOSECONDS.toMillis(busyNanos),
+                usefulCores,
+                latest.memoryBytes());
     }
 
-    private long expanded() {
-        return tallies.stream().mapToLong(Tally::states).sum();
-    }
-
-    void requireWithin(long maxStates) {
-        if (tallies.stream().anyMatch(tally -> tally.states() > maxStates)) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.STATE_LIMIT,
-                    "more than " + maxStates + " states, the limit that --max-states sets");
-        }
-    }
-
-    /** Asserts, at a consistent cut, that each visited state is either expanded or queued. */
-    void requireBalanced() {
-        checkState(
-                counts.drained() && counts.visited() == expanded() + counts.frontier(),
-                "the counts do not add up: %s with %s expanded",
-                counts,
-                expanded());
-    }
-
-    /** Returns the manifest of this cut, still without its segments. */
-    Manifest cut(List<Note.Unexpanded> unexpanded, int ownerBits, boolean handedOver) {
+    /** Returns the manifest of this consistent cut, still without its files. */
+    Manifest cut(byte[] shardFunction, boolean handedOver) {
         return new Manifest(
-                encoding(),
                 List.of(),
-                List.of(),
-                unexpanded,
-                tallies,
-                findings(),
+                shardFunction,
+                latest.totalStates(),
+                latest.pendingMarkings(),
+                sightings(),
                 resumedStates(),
-                bytesSent(),
-                ownerBits,
+                networkBytes,
+                busyNanos,
                 handedOver);
+    }
+
+    Work work() {
+        return new Work(latest.totalStates(), 0, 0, 0, resumedStates(), networkBytes);
+    }
+
+    /** Every worker has counted. The states were counted twice: as they were found, and from the finished sets. */
+    List<Share> shares(Model model) {
+        List<Share> shares = new ArrayList<>();
+        for (int index = 0; index < model.configurations().size(); index++) {
+            int configuration = index;
+            Tally tally = tallies.stream()
+                    .map(ofWorker -> ofWorker.get(configuration))
+                    .reduce(Tally::plus)
+                    .orElseThrow();
+            checkState(tally.states() == latest.states()[index], "the counts do not add up");
+            BitSet fired = BitSet.valueOf(tally.fired());
+            List<Integer> neverFired = IntStream.range(
+                            0, model.configurations().get(index).transitions().size())
+                    .filter(transition -> !fired.get(transition))
+                    .boxed()
+                    .toList();
+            shares.add(new Share(
+                    BigInteger.valueOf(tally.states()),
+                    BigInteger.valueOf(tally.edges()),
+                    neverFired,
+                    tally.switchOnly()));
+        }
+        return shares;
     }
 
     private long resumedStates() {
         return base.handedOver() ? base.resumedStates() : base.states();
-    }
-
-    private long bytesSent() {
-        return base.bytesSent() + counts.bytesSent();
-    }
-
-    Outcome outcome(Model model, boolean complete, List<Witness> witnesses) {
-        List<Share> shares = IntStream.range(0, complete ? tallies.size() : 0)
-                .mapToObj(index -> share(model.configurations().get(index), tallies.get(index)))
-                .toList();
-        return new Outcome(complete, shares, witnesses, new Work(expanded(), 0, 0, 0, resumedStates(), bytesSent()));
-    }
-
-    private static Share share(Configuration configuration, Tally tally) {
-        BitSet fired = BitSet.valueOf(tally.fired());
-        List<Integer> neverFired = IntStream.range(
-                        0, configuration.transitions().size())
-                .filter(transition -> !fired.get(transition))
-                .boxed()
-                .toList();
-        return new Share(
-                BigInteger.valueOf(tally.states()), BigInteger.valueOf(tally.edges()), neverFired, tally.switchOnly());
     }
 }

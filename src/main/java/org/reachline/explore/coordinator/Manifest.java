@@ -1,50 +1,38 @@
 package org.reachline.explore.coordinator;
 
 import java.util.List;
-import org.reachline.explore.message.Note;
-import org.reachline.explore.message.StoredSegment;
-import org.reachline.graph.Tally;
-import org.reachline.transport.Peer;
+import org.reachline.explore.message.StoredFile;
+import org.reachline.shard.Sighting;
 
 /**
- * A checkpoint: everything that was logged, counted and found at one consistent cut.
+ * A checkpoint: every state that was visited or pending at one consistent cut, and what was found and spent until then.
  *
- * @param peers the nodes that hold its segments
- * @param ownerBits at most this many bits were found to share the states out evenly
+ * @param shardFunction how the markings were divided
  * @param handedOver whether it ended a suspended attempt, so that resuming it follows no failure
  */
 record Manifest(
-        byte[] encoding,
-        List<StoredSegment> segments,
-        List<Peer> peers,
-        List<Note.Unexpanded> unexpanded,
-        List<Tally> tallies,
-        List<Note.Found> findings,
+        List<StoredFile> files,
+        byte[] shardFunction,
+        long states,
+        long pendingMarkings,
+        List<Sighting> sightings,
         long resumedStates,
-        long bytesSent,
-        int ownerBits,
+        long networkBytes,
+        long busyNanos,
         boolean handedOver) {
-    /** Returns the checkpoint of a run that has done nothing. */
-    static Manifest empty(byte[] encoding) {
-        return new Manifest(
-                encoding, List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, Integer.MAX_VALUE, true);
-    }
+    /** The checkpoint of a run that has done nothing. */
+    static final Manifest EMPTY = new Manifest(List.of(), new byte[0], 0, 0, List.of(), 0, 0, 0, true);
 
-    long states() {
-        return segments.stream().mapToLong(StoredSegment::count).sum();
-    }
-
-    Manifest withSegments(List<StoredSegment> stored, List<Peer> holders) {
+    Manifest withFiles(List<StoredFile> stored) {
         return new Manifest(
-                encoding,
                 stored,
-                holders,
-                unexpanded,
-                tallies,
-                findings,
+                shardFunction,
+                states,
+                pendingMarkings,
+                sightings,
                 resumedStates,
-                bytesSent,
-                ownerBits,
+                networkBytes,
+                busyNanos,
                 handedOver);
     }
 }

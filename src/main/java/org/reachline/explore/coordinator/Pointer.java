@@ -9,11 +9,11 @@ import org.reachline.transport.Peer;
 /**
  * An entry of the checkpoint log: where a manifest is.
  *
- * @param version of the pointer, the manifest, the segments and the packing of states in them
+ * @param version of the pointer, the manifest, and the batches in its files
  * @param holders the nodes that hold the manifest
  */
-record Pointer(int version, int generation, String file, List<Peer> holders) {
-    static final int VERSION = 2;
+record Pointer(int version, String file, List<Peer> holders) {
+    static final int VERSION = 3;
 
     /** Reads the entries of a log, and passes over those of another version. */
     static List<Pointer> readAll(List<byte[]> entries) {

@@ -1,88 +1,54 @@
 package org.reachline.explore.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.reachline.explore.message.Message;
-import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Slice;
-import org.reachline.graph.StateGraph;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.model.Model;
-import org.reachline.model.Move;
-import org.reachline.model.State;
-import org.reachline.task.Goal;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.group.Session;
+import org.reachline.shard.Sighting;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
+import org.reachline.witness.WitnessSearch;
 
-/**
- * Rebuilds a path to each found state, by asking the keepers of its ancestors in turn. Used by the coordinator's
- * thread.
- */
-final class Tracer {
-    private final Ledger ledger;
-    private final int epoch;
-    private final Consumer<Message> workers;
-    private final Map<Goal, List<long[]>> backwardPaths = new LinkedHashMap<>();
-    private int unfinished;
-    private long replies;
+/** Has the paths to some sighted goals found, a slice at a time. Used by the coordinator's thread. */
+final class Tracer implements AutoCloseable {
+    private final Session session;
+    private final List<Sighting> sightings;
+    private final long mostVisits;
+    private final Consumer<List<Witness>> then;
+    private @Nullable WitnessSearch search;
 
-    Tracer(Ledger ledger, int epoch, List<Note.Found> findings, Consumer<Message> workers) {
-        this.ledger = ledger;
-        this.epoch = epoch;
-        this.workers = workers;
-        for (Note.Found found : findings) {
-            backwardPaths.put(found.goal(), new ArrayList<>());
-            unfinished++;
-            ask(found.goal(), found.state(), new long[0]);
-        }
+    /** {@code then} gets the witnesses: all of them, or those that {@code mostVisits} were enough for. */
+    Tracer(Session session, List<Sighting> sightings, long mostVisits, Consumer<List<Witness>> then) {
+        this.session = session;
+        this.sightings = sightings;
+        this.mostVisits = mostVisits;
+        this.then = then;
     }
 
-    boolean finished() {
-        return unfinished == 0;
-    }
-
-    long replies() {
-        return replies;
-    }
-
-    void accept(Message.Walked walked) {
-        if (walked.epoch() != epoch) {
+    /** Throws {@link NoVerdictException} if there is too little memory. */
+    void advance() {
+        if (sightings.isEmpty()) {
+            then.accept(List.of());
             return;
         }
-        replies++;
-        requireNonNull(backwardPaths.get(walked.goal())).addAll(walked.states());
-        if (walked.next().equals(Slice.ENTRY)) {
-            unfinished--;
-        } else {
-            ask(walked.goal(), walked.next(), walked.states().getLast());
+        if (search == null) {
+            search = new WitnessSearch(
+                    session.space().task(), sightings, session.environment().memory());
+        }
+        search.advance();
+        if (search.finished() || search.visits() > mostVisits) {
+            then.accept(search.found());
         }
     }
 
-    private void ask(Goal goal, Slice from, long[] successor) {
-        workers.accept(new Message.Walk(epoch, ledger.keeperOf(from.segment()), goal, from, successor));
+    List<Witness> found() {
+        return search == null ? List.of() : search.found();
     }
 
-    /** Labels each path's edges with the plain interpreter. */
-    List<Witness> witnesses(Model model, StateGraph graph) {
-        List<Witness> witnesses = new ArrayList<>();
-        Interpreter interpreter = new Interpreter(model);
-        backwardPaths.forEach((goal, backward) -> {
-            State state = graph.unpack(backward.getLast(), 0);
-            int entry = state.configuration();
-            List<Move> moves = new ArrayList<>();
-            for (long[] packed : backward.reversed().subList(1, backward.size())) {
-                State next = graph.unpack(packed, 0);
-                moves.add(interpreter
-                        .moveBetween(state, next)
-                        .orElseThrow(() -> new IllegalStateException("a traced step is no edge")));
-                state = next;
-            }
-            witnesses.add(new Witness(goal, entry, moves));
-        });
-        return witnesses;
+    @Override
+    public void close() {
+        if (search != null) {
+            search.close();
+        }
     }
 }

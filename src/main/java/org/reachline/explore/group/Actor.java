@@ -5,16 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.reachline.concurrent.Completions;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.message.Message;
-import org.reachline.task.NoVerdictException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A party of an attempt. Any thread may post to it; one thread, or a simulation, drives it by {@link #doWork}.
  *
- * <p>Its mailbox is bounded by the protocol: one wave is under way at a time, and batches need credit.
+ * <p>Its mailbox is bounded by the protocol: few waves are under way at a time, and batches need credit.
  */
 public abstract class Actor {
     /** Returned by {@link #doWork} once the actor has ended. */
@@ -62,11 +60,12 @@ public abstract class Actor {
             long restNanos = ended ? ENDED : advance();
             return ended ? ENDED : restNanos;
         } catch (RuntimeException | Error e) {
-            if (!(e instanceof NoVerdictException || e instanceof InterruptedAttemptException)) {
+            Message.Failure failure = Message.Failure.of(e);
+            if (failure.defect()) {
                 LOG.error("an exploration failed", e);
             }
-            fail(Message.Failure.of(e));
-            return ENDED;
+            fail(failure);
+            return ended ? ENDED : 0;
         }
     }
 
@@ -80,6 +79,6 @@ public abstract class Actor {
     /** Does what no message prompts, and returns the nanoseconds until more is due. */
     protected abstract long advance();
 
-    /** Passes on a failure, frees everything, and ends. */
+    /** Deals with a failure of its own work. It throws nothing. */
     protected abstract void fail(Message.Failure failure);
 }

@@ -2,7 +2,7 @@ package org.reachline.explore.group;
 
 import java.util.function.Consumer;
 import org.reachline.explore.message.Envelope;
-import org.reachline.graph.TaskSource;
+import org.reachline.shard.StateSpaces;
 import org.reachline.task.MemoryPool;
 import org.reachline.transport.Peer;
 
@@ -23,7 +23,7 @@ public interface Environment {
 
     Limits limits();
 
-    TaskSource tasks();
+    StateSpaces spaces();
 
     /** Drives an actor until it ends, and then runs {@code afterwards}. */
     void spawn(String name, Actor actor, Runnable afterwards);

@@ -3,12 +3,15 @@ package org.reachline.explore.group;
 /**
  * The sizes that shape a run. A simulation shrinks them, so that small models take every path.
  *
- * @param segmentWords the size of a log segment
- * @param batchWords the size that batches reach when there is work enough
- * @param windowWords how much a worker may have in flight to all others together
- * @param wideStates the frontier from which a graph is worth a second thread
- * @param timingNanos how long workers must have been busy before their speeds are compared
+ * @param creditBytes how much a worker may send between two polls
+ * @param mostDirectOwners larger groups on several nodes route their batches over a grid
+ * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
+ * @param surveyNanos the least time between two looks at the balance of a group
  */
-public record Limits(int segmentWords, int batchWords, int windowWords, int wideStates, long timingNanos) {
-    public static final Limits DEFAULT = new Limits(1 << 17, 1 << 11, 1 << 19, 1 << 11, 400_000_000);
+public record Limits(long creditBytes, int mostDirectOwners, long aloneNanos, long surveyNanos) {
+    public static final Limits DEFAULT = new Limits(
+            8 << 20,
+            Integer.getInteger("direct", 48),
+            Long.getLong("alone", 150) * 1_000_000,
+            Long.getLong("survey", 1000) * 1_000_000);
 }

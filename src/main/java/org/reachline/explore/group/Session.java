@@ -1,94 +1,81 @@
 package org.reachline.explore.group;
 
-import java.util.Arrays;
+import com.google.common.base.Suppliers;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Plan;
-import org.reachline.graph.StateGraph;
-import org.reachline.graph.StateGraphs;
-import org.reachline.task.Task;
-import org.reachline.transport.Peer;
+import org.reachline.explore.message.Seat;
+import org.reachline.shard.StateSpace;
 
-/**
- * What the actors of one attempt on one node share: the group, the task's graph and the way to each other. Thread-safe.
- */
+/** What the actors of one attempt on one node share: the task's state space and the way to each other. Thread-safe. */
 public final class Session {
     private final Environment environment;
     private final String run;
-    private final Group group;
+    private final long attempt;
+    private final Plan plan;
     private final Consumer<Envelope> neighbours;
-    private @Nullable Task task;
-    private @Nullable StateGraphs graphs;
-    private @Nullable StateGraph graph;
-    private byte[] encoding = {};
+    private final Supplier<StateSpace> space;
 
     /** Messages for actors on this node go to {@code neighbours}. */
-    public Session(Environment environment, String run, Plan plan, Consumer<Envelope> neighbours) {
-        this.neighbours = neighbours;
+    public Session(Environment environment, String run, long attempt, Plan plan, Consumer<Envelope> neighbours) {
         this.environment = environment;
         this.run = run;
-        this.group = new Group(plan);
+        this.attempt = attempt;
+        this.plan = plan;
+        this.neighbours = neighbours;
+        space = Suppliers.memoize(() -> environment.spaces().open(plan.task()));
     }
 
     public Environment environment() {
         return environment;
     }
 
-    public Group group() {
-        return group;
+    public long attempt() {
+        return attempt;
     }
 
-    public long attempt() {
-        return group.plan().attempt();
+    public Plan plan() {
+        return plan;
+    }
+
+    public long nanoTime() {
+        return environment.nanoTime();
     }
 
     public RunFiles files() {
         return environment.files(run);
     }
 
-    public synchronized Task task() {
-        if (task == null) {
-            task = environment.tasks().decode(group.plan().task());
-        }
-        return task;
+    /** The first call builds it, and the others wait for that. */
+    public StateSpace space() {
+        return space.get();
     }
 
-    public synchronized StateGraphs graphs() {
-        if (graphs == null) {
-            graphs = environment.tasks().graphs(task(), group.plan().reuse());
-        }
-        return graphs;
+    public Seat coordinator() {
+        return new Seat(Seat.COORDINATOR, plan.coordinator());
     }
 
-    public synchronized StateGraph graph(byte[] wanted) {
-        if (graph == null || !Arrays.equals(encoding, wanted)) {
-            graph = graphs().open(wanted);
-            encoding = wanted;
-        }
-        return graph;
+    public boolean isLocal(Seat seat) {
+        return seat.node().name().equals(environment.self().name());
     }
 
-    public boolean isLocal(int worker) {
-        return group.nodeOf(worker).name().equals(environment.self().name());
-    }
-
-    public boolean sharesMachine(int worker) {
-        return group.nodeOf(worker).machine().equals(environment.self().machine());
+    public boolean sharesMachine(Seat seat) {
+        return seat.node().machine().equals(environment.self().machine());
     }
 
     /** Sends a message, and returns the bytes it puts on the network. A broken link fails the sender. */
-    public int send(Actor sender, int to, Message message) {
-        Peer node = group.nodeOf(to);
-        Envelope envelope = new Envelope(run, attempt(), to, message);
+    public int send(Actor sender, Seat to, Message message) {
+        Envelope envelope = new Envelope(run, attempt, to.number(), message);
         if (isLocal(to)) {
             neighbours.accept(envelope);
             return 0;
         }
         return environment.send(
-                node,
+                to.node(),
                 envelope,
-                cause -> sender.post(new Message.Failure(null, "cannot reach " + node.name() + ": " + cause)));
+                cause -> sender.post(
+                        Message.Failure.interrupted("cannot reach " + to.node().name() + ": " + cause)));
     }
 }

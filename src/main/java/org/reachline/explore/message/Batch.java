@@ -3,10 +3,9 @@ package org.reachline.explore.message;
 import com.fasterxml.jackson.annotation.JsonFormat;
 
 /**
- * States on their way to their owner.
+ * States on their way to the owner with an index.
  *
- * @param credit how many states the sender has taken in from the receiver, in all
- * @param parents where the states' parents lie, or {@link Slice#RESTORED}
+ * @param plainLength the length of the content before it was compressed, or 0 if it was not
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record Batch(int from, int to, long credit, Slice parents, int count, byte[] states) {}
+public record Batch(int owner, int plainLength, byte[] content) {}

@@ -1,30 +1,29 @@
 package org.reachline.explore.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import org.reachline.model.State;
-import org.reachline.task.Goal;
+import java.util.List;
+import org.reachline.graph.Tally;
+import org.reachline.shard.Sample;
+import org.reachline.shard.Sighting;
 
 /** Something that one worker tells the coordinator once, in its next report. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Note {
-    /** The state in this slice meets a goal. */
-    record Found(Goal goal, Slice state) implements Note {}
+    /** A goal was met. */
+    record Sighted(Sighting sighting) implements Note {}
 
-    /** A segment is part of this cut, and of all later ones. */
-    record Sealed(long segment) implements Note {}
+    /** A worker's sample, and for how long it was busy with the work that the sample stands for. */
+    record Surveyed(int worker, Sample sample, long busyNanos) implements Note {}
 
-    /** At this cut, a segment's states from this index on are not expanded. */
-    record Unexpanded(long segment, int from) implements Note {}
+    /** All of a worker's part of a checkpoint is durable. */
+    record Saved(int checkpoint, List<StoredFile> files) implements Note {}
 
-    /** A segment is durable. */
-    record Secured(StoredSegment segment) implements Note {}
+    /** A worker's part of a checkpoint could not be made durable. */
+    record NotSaved(int checkpoint, String cause) implements Note {}
 
-    /** No intact copy of a segment can be read. */
-    record Lost(long segment) implements Note {}
+    /** No intact copy of a file can be read. */
+    record Lost(String file) implements Note {}
 
-    /** A successor of this state does not fit the encoding. */
-    record Outgrown(State source) implements Note {}
-
-    /** The states that a worker has found and expanded under the current layout, its busy time, and a sample. */
-    record Load(int worker, long found, long expanded, long busyNanos, long[] sample) implements Note {}
+    /** A worker has counted all that it owns. */
+    record Counted(List<Tally> tallies) implements Note {}
 }

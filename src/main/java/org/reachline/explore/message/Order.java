@@ -2,45 +2,50 @@ package org.reachline.explore.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import org.reachline.transport.Peer;
+import org.reachline.shard.ShardMap;
 
 /** What a wave tells each worker to do before it reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Order {
-    /** Creates the workers that have not been asked to join before. */
+    /** Creates the worker, which prepares its tables. It owns nothing yet. */
     record Join(Plan plan) implements Order {}
 
     /**
-     * Forgets everything, and takes on an encoding and the segments of a checkpoint. An arrangement follows.
+     * Begins an epoch, at a consistent cut. The worker holds, and hands over the shards that it loses.
      *
-     * @param holders the nodes that the segments name
-     * @param newcomersOnly whether workers that have an encoding carry on as they are
+     * @param owners the workers by their index in the map
      */
-    record Reset(byte[] encoding, List<Adoption> adoptions, List<Peer> holders, boolean newcomersOnly)
-            implements Order {}
+    record Assign(int epoch, List<Seat> owners, ShardMap map) implements Order {}
 
-    /** Takes on new owners for this many states. Restoring follows. */
-    record Arrange(Layout layout, long states) implements Order {}
+    /** Makes the first owner add the task's entry states. */
+    record Begin() implements Order {}
 
-    /** Enters a phase, or stays in it. The lag is how long recent waves took to come back. */
-    record Poll(Phase phase, long lagNanos) implements Order {}
+    /** Makes each of some workers read a file of a checkpoint, and pass on what it does not own. */
+    record Load(List<Reading> readings) implements Order {}
 
-    /** At a consistent cut: seals the logs, notes what is unexpanded, and starts making the segments durable. */
-    record Cut() implements Order {}
+    /**
+     * Enters a phase, or stays in it.
+     *
+     * @param creditBytes how much the worker may send until the next poll
+     */
+    record Poll(Phase phase, long creditBytes) implements Order {}
 
-    /** Notes each worker's load, with a sample of this many states. */
-    record Survey(int sampleStates) implements Order {}
+    /** Notes a sample of this many edges. */
+    record Survey(int sampleSize) implements Order {}
 
-    /** Makes a worker the keeper of a checkpoint's segment, whose first {@code expanded} states need no expansion. */
-    record Adoption(int keeper, StoredSegment segment, int expanded) {}
+    /** At a consistent cut: writes everything to files, and starts making those durable. */
+    record Save(int checkpoint) implements Order {}
 
-    /** What workers send. They take in batches in every phase. */
+    /** Frees everything and ends the worker. */
+    record Leave() implements Order {}
+
+    /** A file, and the number of the worker that reads it. */
+    record Reading(int worker, StoredFile file) {}
+
+    /** What workers do. They take in batches, and send what is outgoing, in every phase. */
     enum Phase {
-        /** Nothing. */
         HOLD,
-        /** Every logged state that its owner's visited set lacks, once. */
-        RESTORE,
-        /** The successors of unexpanded states. */
-        EXPLORE
+        EXPAND,
+        COUNT
     }
 }

@@ -1,14 +1,12 @@
 package org.reachline.explore.message;
 
 import java.util.List;
-import org.reachline.explore.Assignment;
 import org.reachline.transport.Peer;
 
 /**
- * The fixed facts of an attempt. Workers are numbered through the members' threads in order.
+ * The fixed facts of an attempt.
  *
- * @param generation is greater than that of every checkpoint the attempt may continue
- * @param spares nodes outside the group that may keep copies
+ * @param task the task's canonical bytes
+ * @param spares nodes outside the group that may keep copies of checkpoints
  */
-public record Plan(
-        long attempt, int generation, byte[] task, boolean reuse, List<Assignment.Member> members, List<Peer> spares) {}
+public record Plan(byte[] task, Peer coordinator, List<Peer> spares) {}

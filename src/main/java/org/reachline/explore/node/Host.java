@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
@@ -18,6 +17,7 @@ import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Plan;
+import org.reachline.explore.message.Seat;
 import org.reachline.explore.worker.Worker;
 
 /**
@@ -37,18 +37,21 @@ public final class Host {
 
     /** Starts leading an attempt. Its outcome completes once this node has freed the attempt's memory. */
     public synchronized Exploration start(Assignment assignment, CheckpointLog checkpoints) {
-        Attempt attempt = admit(assignment.run(), Coordinator.plan(assignment, checkpoints));
+        Attempt attempt = admit(
+                assignment.run(),
+                assignment.attempt(),
+                new Plan(assignment.task(), environment.self(), assignment.spares()));
         if (attempt == null) {
             throw new InterruptedAttemptException("a later attempt has begun");
         }
-        Coordinator coordinator = new Coordinator(attempt.session, assignment.options(), checkpoints, attempt.ended);
-        spawn(assignment.run(), attempt, Envelope.COORDINATOR, coordinator);
+        Coordinator coordinator = new Coordinator(attempt.session, assignment, checkpoints, attempt.idle);
+        spawn(assignment.run(), attempt, Seat.COORDINATOR, coordinator);
         return coordinator.exploration();
     }
 
     /** Hands a message to its actor, or drops it. */
     public void deliver(Envelope envelope) {
-        if (envelope.message() instanceof Message.Wave(int _, Order.Join(Plan plan))) {
+        if (envelope.message() instanceof Message.Wave wave && wave.order() instanceof Order.Join(Plan plan)) {
             join(envelope, plan);
         }
         Attempt attempt = running.get(envelope.run());
@@ -78,37 +81,49 @@ public final class Host {
     }
 
     private synchronized void join(Envelope envelope, Plan plan) {
-        Attempt attempt = admit(envelope.run(), plan);
+        Attempt attempt = admit(envelope.run(), envelope.attempt(), plan);
         if (attempt != null && !attempt.actors.containsKey(envelope.to())) {
             spawn(envelope.run(), attempt, envelope.to(), new Worker(attempt.session, envelope.to()));
         }
     }
 
-    /** Returns the plan's attempt, new or running, or null if it is over. */
-    private @Nullable Attempt admit(String run, Plan plan) {
-        if (plan.attempt() <= endedAttempts.getOrDefault(run, Long.MIN_VALUE)) {
+    /** Returns an attempt, new or running, or null if it is over. */
+    private @Nullable Attempt admit(String run, long number, Plan plan) {
+        if (number <= endedAttempts.getOrDefault(run, Long.MIN_VALUE)) {
             return null;
         }
-        abort(run, plan.attempt() - 1);
-        return running.computeIfAbsent(run, _ -> new Attempt(new Session(environment, run, plan, this::deliver)));
+        abort(run, number - 1);
+        return running.computeIfAbsent(
+                run, _ -> new Attempt(new Session(environment, run, number, plan, this::deliver)));
     }
 
     private void spawn(String run, Attempt attempt, int number, Actor actor) {
         attempt.actors.put(number, actor);
-        attempt.alive.incrementAndGet();
-        environment.spawn(number == Envelope.COORDINATOR ? "coordinator" : "worker-" + number, actor, () -> {
-            if (attempt.alive.decrementAndGet() == 0) {
+        environment.spawn(
+                number == Seat.COORDINATOR ? "coordinator" : "worker-" + number,
+                actor,
+                () -> ended(run, attempt, number));
+    }
+
+    /** A node whose workers have left may be asked to join again, so only the coordinator's end is the attempt's. */
+    private void ended(String run, Attempt attempt, int number) {
+        synchronized (this) {
+            attempt.actors.remove(number);
+            if (number == Seat.COORDINATOR) {
                 abort(run, attempt.session.attempt());
-                attempt.ended.complete(null);
             }
-        });
+            if (!attempt.actors.isEmpty()) {
+                return;
+            }
+            running.remove(run, attempt);
+        }
+        attempt.idle.complete(null);
     }
 
     private static final class Attempt {
         private final Session session;
         private final Map<Integer, Actor> actors = new ConcurrentHashMap<>();
-        private final AtomicInteger alive = new AtomicInteger();
-        private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        private final CompletableFuture<Void> idle = new CompletableFuture<>();
 
         Attempt(Session session) {
             this.session = session;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.graph.TaskSource;
+import org.reachline.shard.StateSpaces;
 import org.reachline.store.Checksum;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
@@ -42,10 +42,10 @@ public final class LocalExplorer implements AutoCloseable {
     private @Nullable FileChannel locks;
     private long lastAttempt;
 
-    public LocalExplorer(Path folder, MemoryPool memory, TaskSource tasks) {
+    public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces) {
         this.folder = folder;
         folders = new RunFolders(folder);
-        node = new NodeExplorer(new NoLinks(), folder, memory, tasks);
+        node = new NodeExplorer(new NoLinks(), folder, memory, spaces);
     }
 
     /** Returns the group of this many threads of this machine. */

@@ -16,7 +16,7 @@ import org.reachline.explore.group.Environment;
 import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Envelope;
-import org.reachline.graph.TaskSource;
+import org.reachline.shard.StateSpaces;
 import org.reachline.store.Cbor;
 import org.reachline.task.MemoryPool;
 import org.reachline.transport.Peer;
@@ -28,18 +28,21 @@ public final class NodeExplorer implements Explorer {
     private static final int DISK_THREADS = 8;
     private static final int SYNC_THREADS = 16;
 
+    /** Operations on sets recurse once for each clock, and the search for steps once for each rival. */
+    private static final long STACK_BYTES = 256L << 20;
+
     private final Transport transport;
     private final RunFolders folders;
     private final MemoryPool memory;
-    private final TaskSource tasks;
+    private final StateSpaces spaces;
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
     private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
     private final Host host = new Host(new Node());
 
-    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, TaskSource tasks) {
+    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
         this.transport = transport;
         this.memory = memory;
-        this.tasks = tasks;
+        this.spaces = spaces;
         folders = new RunFolders(folder);
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
         transport.serve(
@@ -114,14 +117,17 @@ public final class NodeExplorer implements Explorer {
         }
 
         @Override
-        public TaskSource tasks() {
-            return tasks;
+        public StateSpaces spaces() {
+            return spaces;
         }
 
         @Override
         public void spawn(String name, Actor actor, Runnable afterwards) {
-            Thread thread =
-                    Thread.ofPlatform().daemon().name("explore-" + name).unstarted(() -> drive(actor, afterwards));
+            Thread thread = Thread.ofPlatform()
+                    .daemon()
+                    .name("explore-" + name)
+                    .stackSize(STACK_BYTES)
+                    .unstarted(() -> drive(actor, afterwards));
             actor.wakeBy(() -> LockSupport.unpark(thread));
             thread.start();
         }

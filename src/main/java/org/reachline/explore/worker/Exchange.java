@@ -3,153 +3,169 @@ package org.reachline.explore.worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Batch;
-import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Message;
-import org.reachline.explore.message.Slice;
-import org.reachline.explore.table.Shape;
+import org.reachline.explore.message.Seat;
+import org.reachline.shard.Shards;
 
 /**
- * One worker's batches under one layout: flow control, relaying and the counts that show when none is in flight. Used
- * by that worker's thread.
+ * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that
+ * worker's thread.
  *
- * <p>A worker may have a window of states in flight to each owner. Credit comes back in the owner's own batches, or in
- * an empty one once half a window is owed.
+ * <p>A message between machines costs far more than its bytes. So batches leave in rounds, which are further apart the
+ * more links the last one used, and a large group routes them over a grid, so that a worker has about 2√N links.
  */
-final class Exchange implements AutoCloseable {
-    private static final int MIN_WINDOW_BATCHES = 8;
+final class Exchange {
+    private static final long NANOS_PER_THREAD = Long.getLong("thread", 50) * 1000;
+    private static final long NANOS_PER_PROCESS = Long.getLong("process", 400) * 1000;
+    private static final long NANOS_PER_MACHINE = Long.getLong("machine", 700) * 1000;
+
+    /** A worker that has other work loses more by sending, and its sets grow while they wait. */
+    private static final int BUSY_FACTOR = Integer.getInteger("busy", 3);
+
+    private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
     private final Session session;
-    private final int self;
     private final int epoch;
-    private final BatchCodec codec;
-    private final BiConsumer<Integer, Message> network;
-    private final boolean wide;
-    private final long windowStates;
-    private final Cadence cadence;
-    private final long[] sent;
-    private final long[] credited;
-    private final long[] received;
-    private final long[] repaid;
-    private final Map<Integer, List<Batch>> outgoing = new LinkedHashMap<>();
-    private final Deque<Batch> incoming = new ArrayDeque<>();
+    private final List<Seat> owners;
+    private final int self;
+    private final int gridColumns;
+    private final BiConsumer<Seat, Message> network;
+    private final Deque<Batch> arrived = new ArrayDeque<>();
+    private final Map<Integer, List<Batch>> byNextHop = new TreeMap<>();
+    private long sentBytes;
+    private long receivedBytes;
+    private long creditBytes;
+    private long lastRoundNanos;
+    private long roundCostNanos;
 
-    Exchange(Session session, int self, Shape shape, Layout layout, BiConsumer<Integer, Message> network) {
+    /** {@code self} is this worker's index among the owners, or -1. */
+    Exchange(Session session, int epoch, List<Seat> owners, int self, BiConsumer<Seat, Message> network) {
         this.session = session;
+        this.epoch = epoch;
+        this.owners = owners;
         this.self = self;
         this.network = network;
-        epoch = layout.epoch();
-        codec = new BatchCodec(shape);
-        wide = shape.words() > 1;
-        Limits limits = session.environment().limits();
-        int windowWords = Math.max(MIN_WINDOW_BATCHES * limits.batchWords(), limits.windowWords() / layout.owners());
-        windowStates = Math.max(2, windowWords / shape.words());
-        cadence = new Cadence(
-                session,
-                IntStream.range(0, layout.owners())
-                        .filter(owner -> owner != self)
-                        .map(owner -> session.group().nextHop(self, owner))
-                        .distinct());
-        int workers = session.group().workers();
-        sent = new long[workers];
-        credited = new long[workers];
-        received = new long[workers];
-        repaid = new long[workers];
+        boolean direct = owners.size() <= session.environment().limits().mostDirectOwners()
+                || owners.stream().allMatch(session::isLocal);
+        gridColumns = direct ? owners.size() : (int) Math.ceil(Math.sqrt(owners.size()));
+        creditBytes = session.environment().limits().creditBytes();
+        lastRoundNanos = session.nanoTime();
     }
 
-    long sent() {
-        return LongStream.of(sent).sum();
+    int epoch() {
+        return epoch;
     }
 
-    long received() {
-        return LongStream.of(received).sum();
+    List<Seat> owners() {
+        return owners;
     }
 
-    /** Whether every owner has room for another batch. */
+    /** Returns what was sent since the last call. */
+    long takeSentBytes() {
+        long taken = sentBytes;
+        sentBytes = 0;
+        return taken;
+    }
+
+    long takeReceivedBytes() {
+        long taken = receivedBytes;
+        receivedBytes = 0;
+        return taken;
+    }
+
+    void grant(long bytes) {
+        creditBytes = bytes;
+    }
+
     boolean hasCredit() {
-        for (int owner = 0; owner < sent.length; owner++) {
-            if (sent[owner] - credited[owner] >= windowStates) {
-                return false;
+        return creditBytes > 0;
+    }
+
+    void accept(Message.Bundle bundle) {
+        for (Batch batch : bundle.batches()) {
+            if (batch.owner() == self) {
+                arrived.add(batch);
+            } else {
+                route(batch);
             }
         }
-        return true;
     }
 
-    void send(int owner, long[] states, int count, Slice parents) {
-        sent[owner] += count;
-        repaid[owner] = received[owner];
-        byte[] bytes = count == 0 ? new byte[0] : codec.encode(states, count, compresses(owner));
-        route(new Batch(self, owner, received[owner], parents, count, bytes));
+    /** Gives one waiting batch to the shards, and returns false if there was none. */
+    boolean deliver(Shards shards) {
+        Batch batch = arrived.poll();
+        if (batch != null) {
+            shards.absorb(Compression.statesOf(batch));
+            receivedBytes += batch.content().length;
+        }
+        return batch != null;
     }
 
-    /** Within a machine, moving a one-word state costs less than compressing it. */
-    private boolean compresses(int owner) {
-        return !session.sharesMachine(owner) || (wide && !session.isLocal(owner));
+    /** Sends a round if one is due, and returns the nanoseconds until the next is. */
+    long sendIfDue(Shards shards, boolean busy, boolean urgent) {
+        boolean own = hasCredit() && shards.hasOutgoing();
+        if (!own && byNextHop.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long waitNanos = lastRoundNanos + (busy ? BUSY_FACTOR : 1) * roundCostNanos - session.nanoTime();
+        if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
+            return waitNanos;
+        }
+        if (own) {
+            shards.drain(this::originate);
+        }
+        roundCostNanos = 0;
+        byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches));
+        byNextHop.clear();
+        lastRoundNanos = session.nanoTime();
+        return 0;
+    }
+
+    private void originate(int owner, byte[] states) {
+        Batch batch = session.sharesMachine(owners.get(owner))
+                ? Compression.plain(owner, states)
+                : Compression.compressed(owner, states);
+        sentBytes += batch.content().length;
+        creditBytes -= batch.content().length;
+        route(batch);
     }
 
     private void route(Batch batch) {
-        outgoing.computeIfAbsent(session.group().nextHop(self, batch.to()), _ -> new ArrayList<>())
+        byNextHop
+                .computeIfAbsent(nextHop(batch.owner()), _ -> new ArrayList<>())
                 .add(batch);
     }
 
-    /** Queues the batches for this worker and relays the others. A bundle of an abandoned layout is dropped. */
-    void accept(Message.Bundle bundle) {
-        if (bundle.epoch() != epoch) {
-            return;
+    /** Goes along the row, then along the column. A small group is a single row. */
+    private int nextHop(int to) {
+        if (self < 0) {
+            return to;
         }
-        for (Batch batch : bundle.batches()) {
-            if (batch.to() != self) {
-                route(batch);
-                continue;
-            }
-            credited[batch.from()] = Math.max(credited[batch.from()], batch.credit());
-            if (batch.count() > 0) {
-                incoming.add(batch);
-            }
+        int corner = self - self % gridColumns + to % gridColumns;
+        if (corner >= owners.size()) {
+            return to - to % gridColumns + self % gridColumns;
         }
+        return corner == self ? to : corner;
     }
 
-    /** Returns the oldest waiting batch, which counts as received, or null. */
-    @Nullable
-    Batch take() {
-        Batch batch = incoming.poll();
-        if (batch != null) {
-            received[batch.from()] += batch.count();
-            if (received[batch.from()] - repaid[batch.from()] >= windowStates / 2) {
-                send(batch.from(), new long[0], 0, Slice.RESTORED);
+    private void send(Seat hop, List<Batch> batches) {
+        roundCostNanos += session.isLocal(hop)
+                ? NANOS_PER_THREAD
+                : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
+        long bytes = 0;
+        for (int from = 0, end = 1; end <= batches.size(); end++) {
+            bytes += batches.get(end - 1).content().length;
+            if (bytes >= FULL_BUNDLE_BYTES || end == batches.size()) {
+                network.accept(hop, new Message.Bundle(epoch, batches.subList(from, end)));
+                from = end;
+                bytes = 0;
             }
         }
-        return batch;
-    }
-
-    void decode(Batch batch, long[] states) {
-        codec.decode(batch.states(), batch.count(), states);
-    }
-
-    Cadence cadence() {
-        return cadence;
-    }
-
-    /** Sends everything queued. */
-    void flush(long nowNanos) {
-        if (!outgoing.isEmpty()) {
-            outgoing.forEach((hop, batches) -> network.accept(hop, new Message.Bundle(epoch, batches)));
-            outgoing.clear();
-            cadence.sent(nowNanos);
-        }
-    }
-
-    @Override
-    public void close() {
-        codec.close();
     }
 }

@@ -1,229 +1,118 @@
 package org.reachline.explore.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.Group;
-import org.reachline.explore.group.Ownership;
+import org.reachline.explore.group.Relay;
 import org.reachline.explore.group.Session;
-import org.reachline.explore.message.Counts;
-import org.reachline.explore.message.Layout;
 import org.reachline.explore.message.Message;
-import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Slice;
-import org.reachline.graph.OutgrownException;
+import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.Status;
+import org.reachline.shard.Sighting;
 
-/** A worker's side of the protocol: it obeys waves, reports for its subtree, and leaves when the attempt is over. */
+/**
+ * A worker's side of the protocol: it passes waves on, has its {@link Owner} obey them, and leaves when it is told to or
+ * the coordinator falls silent.
+ *
+ * <p>After a failure it frees its states and tells the coordinator. From then on it answers only the wave that dismisses
+ * it, so that no count ever leaves it out.
+ */
 public final class Worker extends Actor {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long MAX_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int BRANCHES = 20;
 
     private final Session session;
-    private final int self;
-    private int[] children = {};
-    private Order.Phase phase = Order.Phase.HOLD;
-    private @Nullable Search search;
-    private @Nullable Holding holding;
+    private final Seat seat;
+    private final Relay relay;
     private @Nullable Owner owner;
-    private @Nullable Walker walker;
-    private Message.@Nullable Report report;
-    private int reportsDue;
-    private int segmentsOpened;
-    private boolean outgrown;
-    private long bytesSent;
+    private boolean retired;
+    private long networkBytes;
     private long heardNanos;
 
-    public Worker(Session session, int self) {
+    public Worker(Session session, int number) {
         this.session = session;
-        this.self = self;
-        heardNanos = session.environment().nanoTime();
+        seat = new Seat(number, session.environment().self());
+        relay = new Relay(seat, this::send);
+        heardNanos = session.nanoTime();
     }
 
     @Override
     protected void receive(Message message) {
         switch (message) {
             case Message.Wave wave -> obey(wave);
-            case Message.Report below -> collect(below);
+            case Message.Report report -> relay.add(report.wave(), report.status());
             case Message.Bundle bundle -> {
                 if (owner != null) {
                     owner.accept(bundle);
                 }
             }
-            case Message.Walk walk -> walk(walk);
-            case Message.Walked walked -> sendUp(walked);
             case Message.Failure failure -> fail(failure);
             case Message.Stop _ -> leave();
         }
     }
 
     private void obey(Message.Wave wave) {
-        heardNanos = session.environment().nanoTime();
-        children = Group.childrenOf(self, wave.span());
-        for (int child : children) {
-            send(
-                    child,
-                    wave.order() instanceof Order.Reset reset
-                            ? new Message.Wave(wave.span(), forSubtree(reset, child))
-                            : wave);
-        }
-        switch (wave.order()) {
-            case Order.Join _ -> {}
-            case Order.Reset reset -> reset(reset);
-            case Order.Arrange order -> arrange(order);
-            case Order.Poll poll -> enter(poll);
-            case Order.Cut _ -> requireNonNull(search).log().cut();
-            case Order.Survey(int sampleStates) ->
-                requireNonNull(search).note(requireNonNull(owner).load(sampleStates));
-        }
-        reportsDue = children.length + 1;
-        collect(new Message.Report(
-                owner == null ? Counts.NONE : owner.counts(bytesSent),
-                search == null || outgrown ? List.of() : search.tallies(),
-                search == null ? List.of() : search.takeNotes()));
-    }
-
-    private void enter(Order.Poll poll) {
-        phase = poll.phase();
-        if (owner != null) {
-            owner.lag(poll.lagNanos());
-        }
-    }
-
-    private static Order.Reset forSubtree(Order.Reset reset, int root) {
-        return new Order.Reset(
-                reset.encoding(),
-                reset.adoptions().stream()
-                        .filter(adoption -> Group.inSubtree(adoption.keeper(), root))
-                        .toList(),
-                reset.holders(),
-                reset.newcomersOnly());
-    }
-
-    private void reset(Order.Reset reset) {
-        if (search != null && reset.newcomersOnly()) {
+        heardNanos = session.nanoTime();
+        boolean leaving = wave.order() instanceof Order.Leave;
+        if (retired && !leaving) {
             return;
         }
-        dropOwner();
-        dropHolding();
-        outgrown = false;
-        session.group().meet(reset.holders());
-        search = new Search(
-                session,
-                this,
-                session.graph(reset.encoding()),
-                () -> Slice.segmentOf(session.group().plan().generation(), self, segmentsOpened++));
-        for (Order.Adoption adoption : reset.adoptions()) {
-            if (adoption.keeper() == self) {
-                search.log().adopt(adoption.segment(), adoption.expanded());
+        relay.pass(wave.number(), wave.below(), BRANCHES, wave.order(), sum -> {
+            send(wave.sender(), new Message.Report(wave.number(), sum));
+            if (leaving) {
+                end();
             }
+        });
+        if (wave.order() instanceof Order.Join && owner == null) {
+            owner = new Owner(session, this, seat, this::send);
         }
-        if (self == 0 && reset.adoptions().isEmpty()) {
-            for (int entry : session.task().entries()) {
-                search.log().append(search.graph().entry(entry), 1, Slice.ENTRY);
-            }
-        }
-    }
-
-    private void arrange(Order.Arrange order) {
-        dropOwner();
-        Layout layout = order.layout();
-        Search current = requireNonNull(search);
-        Ownership ownership = new Ownership(current.shape(), layout, session.attempt());
-        if (layout.reweighed()) {
-            requireNonNull(holding).reweigh(ownership);
-        } else {
-            dropHolding();
-            holding = new Holding(current.shape(), session.environment().memory(), ownership, (long)
-                    (order.states() * layout.shareOf(self)));
-        }
-        owner = new Owner(session, self, current, layout, holding, this::send);
-    }
-
-    private void dropHolding() {
-        if (holding != null) {
-            holding.close();
-            holding = null;
-        }
-    }
-
-    private void dropOwner() {
-        phase = Order.Phase.HOLD;
-        walker = null;
+        Status status = Status.NONE;
         if (owner != null) {
-            owner.close();
-            owner = null;
+            owner.obey(wave.order());
+            status = owner.status(networkBytes);
+            networkBytes = 0;
         }
-    }
-
-    private void collect(Message.Report part) {
-        report = report == null ? part : report.plus(part);
-        if (--reportsDue == 0) {
-            sendUp(report);
-            report = null;
+        if (leaving) {
+            retired = true;
+            dropOwner();
         }
-    }
-
-    private void walk(Message.Walk walk) {
-        if (walk.keeper() != self) {
-            IntStream.of(children)
-                    .filter(child -> Group.inSubtree(walk.keeper(), child))
-                    .forEach(child -> send(child, walk));
-        } else if (owner != null && owner.epoch() == walk.epoch()) {
-            if (walker == null) {
-                walker = new Walker(requireNonNull(search));
-            }
-            walker.add(walk);
-        }
+        relay.add(wave.number(), status);
     }
 
     @Override
     protected long advance() {
-        if (session.group().nodes() > 1 && session.environment().nanoTime() - heardNanos > SILENCE_NANOS) {
-            throw new InterruptedAttemptException("the coordinator fell silent");
+        if (!session.isLocal(session.coordinator()) && session.nanoTime() - heardNanos > SILENCE_NANOS) {
+            leave();
         }
-        if (search == null || owner == null || outgrown) {
-            return MAX_REST_NANOS;
-        }
-        search.log().advance();
-        if (walker != null && walker.advance(this::sendUp)) {
-            return 0;
-        }
-        try {
-            return Math.min(MAX_REST_NANOS, owner.advance(phase));
-        } catch (OutgrownException e) {
-            outgrown = true;
-            search.note(new Note.Outgrown(e.source()));
-            return MAX_REST_NANOS;
-        }
+        return owner == null ? MAX_REST_NANOS : Math.min(MAX_REST_NANOS, owner.advance());
     }
 
-    private void send(int to, Message message) {
-        bytesSent += session.send(this, to, message);
-    }
-
-    private void sendUp(Message message) {
-        send(Group.parentOf(self), message);
+    private void send(Seat to, Message message) {
+        networkBytes += session.send(this, to, message);
     }
 
     @Override
     protected void fail(Message.Failure failure) {
-        leave();
-        sendUp(failure);
+        List<Sighting> unreported = owner == null ? List.of() : owner.takeSightings();
+        dropOwner();
+        if (!retired) {
+            retired = true;
+            send(session.coordinator(), failure.with(unreported));
+        }
     }
 
     private void leave() {
-        end();
         dropOwner();
-        dropHolding();
-        search = null;
-        for (int child : children) {
-            send(child, new Message.Stop());
+        end();
+    }
+
+    private void dropOwner() {
+        if (owner != null) {
+            owner.close();
+            owner = null;
         }
     }
 }

@@ -53,6 +53,7 @@ final class ClockSetShards implements Shards {
     private final Outbox outbox;
     private final EdgeSampler sampler = new EdgeSampler();
     private final EdgeCensus census;
+    private final GrowthWatch growth;
     private final long[] states;
     private final Set<Goal> goalsMet = new HashSet<>();
     private final List<Sighting> sightings = new ArrayList<>();
@@ -81,6 +82,7 @@ final class ClockSetShards implements Shards {
         deadlocked = new boolean[states.length];
         outbox = new Outbox(graph, markings, this::release);
         census = new EdgeCensus(graph);
+        growth = new GrowthWatch(graph);
         function = new ShardFunction(keys, map.function());
     }
 
@@ -148,6 +150,7 @@ final class ClockSetShards implements Shards {
         if (fresh != EMPTY) {
             count(marking, sets.size(fresh));
             examine(marking, fresh);
+            growth.see(key, markings.layout(marking), fresh);
             graph.expand(key, moves, fresh, offerSuccessors);
         }
         int work = WORK_PER_VISIT + sets.youngWords() - wordsBefore;

@@ -28,7 +28,8 @@ final class EdgeCensus {
 
     /** Counts all the states of one marking, which has these moves. */
     void add(int configuration, IntArrayList moves, int set) {
-        states[configuration] = Math.addExact(states[configuration], graph.sets().size(set));
+        states[configuration] =
+                Math.addExact(states[configuration], graph.sets().size(set));
         edges[configuration] =
                 Math.addExact(edges[configuration], graph.countEdges(moves, set, fired[configuration]::set));
         switchOnly[configuration] = switchOnly[configuration] || graph.anyOnlySwitching(moves, set);
@@ -36,7 +37,8 @@ final class EdgeCensus {
 
     List<Tally> tallies() {
         return IntStream.range(0, states.length)
-                .mapToObj(index -> new Tally(states[index], edges[index], fired[index].toLongArray(), switchOnly[index]))
+                .mapToObj(
+                        index -> new Tally(states[index], edges[index], fired[index].toLongArray(), switchOnly[index]))
                 .toList();
     }
 }

@@ -119,7 +119,9 @@ final class PlaceSelection {
             }
             double gain = Math.log(collisions / collisions(column));
             double furtherCut = LEAST_CUT;
-            for (int edge = column.changing().nextSetBit(0); edge >= 0; edge = column.changing().nextSetBit(edge + 1)) {
+            for (int edge = column.changing().nextSetBit(0);
+                    edge >= 0;
+                    edge = column.changing().nextSetBit(edge + 1)) {
                 furtherCut += cut.get(edge) ? 0 : weights[edge];
             }
             if (gain > LEAST_GAIN && gain / furtherCut > bestScore) {

@@ -6,9 +6,8 @@ import java.math.BigInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.canonical.CanonicalTask;
-import org.reachline.check.CanonicalTasks;
-import org.reachline.graph.TaskSource;
-import org.reachline.store.Store;
+import org.reachline.check.TaskSpaces;
+import org.reachline.shard.StateSpaces;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -16,7 +15,7 @@ import org.reachline.testing.Models;
 
 /** Tasks of a known size: counters that run down independently, and deadlock when all have. */
 final class Grids {
-    static final TaskSource TASKS = new CanonicalTasks(Store.NONE);
+    static final StateSpaces TASKS = new TaskSpaces();
 
     private Grids() {}
 

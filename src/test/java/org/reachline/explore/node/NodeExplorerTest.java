@@ -102,10 +102,10 @@ class NodeExplorerTest {
     }
 
     @Test
-    void startsOverWhenEveryCopyOfASegmentIsDamaged() throws IOException {
+    void startsOverWhenEveryCopyOfAFileIsDamaged() throws IOException {
         suspendPartWay();
         try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("segment-"))
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("states-"))
                     .toList()) {
                 byte[] bytes = Files.readAllBytes(file);
                 bytes[bytes.length / 2] ^= 1;

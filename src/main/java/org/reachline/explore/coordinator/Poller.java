@@ -1,0 +1,107 @@
+package org.reachline.explore.coordinator;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Status;
+
+/**
+ * Polls the workers, grants their credit, and finds consistent cuts by counting messages. Used by the coordinator's
+ * thread.
+ *
+ * <p>Workers answer a wave at different times, so equal counts in one wave prove nothing. But if all that had been sent
+ * by one wave had been received by the wave before, then nothing was in flight between the two (Mattern's four-counter
+ * method). A message that is lost is never sent again: the counts stop adding up, and the attempt ends.
+ */
+final class Poller {
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long SHORTEST_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int PAUSES_PER_PHASE = 20;
+
+    /** No credit is granted while this many workers' credits are in flight, or more in a large group. */
+    private static final int LEAST_CREDITS_IN_FLIGHT = 4;
+
+    private static final int WORKERS_PER_CREDIT = 8;
+
+    private final Session session;
+    private final Waves waves;
+    private final Roster roster;
+    private final Ledger ledger;
+    private final Consumer<Status> listener;
+    private Order.Phase phase = Order.Phase.HOLD;
+    private long phaseNanos;
+    private long movedNanos;
+
+    Poller(Session session, Waves waves, Roster roster, Ledger ledger, Consumer<Status> listener) {
+        this.session = session;
+        this.waves = waves;
+        this.roster = roster;
+        this.ledger = ledger;
+        this.listener = listener;
+        movedNanos = session.nanoTime();
+        phaseNanos = movedNanos;
+    }
+
+    void poll(Order.Phase wanted, Consumer<Status> then) {
+        if (phase != wanted) {
+            phase = wanted;
+            phaseNanos = session.nanoTime();
+        }
+        long credit = session.environment().limits().creditBytes();
+        long mostInFlight =
+                credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
+        boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
+        waves.send(roster.ready(), new Order.Poll(wanted, congested ? 0 : credit), status -> {
+            requireDelivery(status);
+            ledger.recordWhole(status);
+            listener.accept(status);
+            then.accept(status);
+        });
+    }
+
+    /** Makes the workers hold, and gives their status at a consistent cut. */
+    void settle(Consumer<Status> then) {
+        poll(Order.Phase.HOLD, _ -> settleAfterPoll(then));
+    }
+
+    private void settleAfterPoll(Consumer<Status> then) {
+        long receivedEarlier = ledger.receivedBytes();
+        Runnable again = () -> poll(Order.Phase.HOLD, later -> {
+            if (later.unsettled() == 0 && ledger.sentBytes() == receivedEarlier) {
+                then.accept(later);
+            } else {
+                settleAfterPoll(then);
+            }
+        });
+        if (ledger.seemsSettled()) {
+            again.run();
+        } else {
+            afterPause(again);
+        }
+    }
+
+    /** Runs an action after a pause that is small against the time that this phase has taken. */
+    void afterPause(Runnable action) {
+        long nanos = (session.nanoTime() - phaseNanos) / PAUSES_PER_PHASE;
+        waves.after(
+                Math.clamp(
+                        nanos,
+                        SHORTEST_PAUSE_NANOS * (long) Math.sqrt(roster.ready().size() + 1.0),
+                        LONGEST_PAUSE_NANOS),
+                action);
+    }
+
+    private void requireDelivery(Status status) {
+        boolean stuck = ledger.sentBytes() != ledger.receivedBytes()
+                && status.receivedBytes() == 0
+                && !roster.ready().stream().allMatch(session::isLocal);
+        if (!stuck) {
+            movedNanos = session.nanoTime();
+        } else if (session.nanoTime() - movedNanos > STALL_NANOS) {
+            throw new InterruptedAttemptException("a message was lost");
+        }
+    }
+}

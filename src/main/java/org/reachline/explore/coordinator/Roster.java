@@ -1,0 +1,94 @@
+package org.reachline.explore.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Seat;
+import org.reachline.transport.Peer;
+
+/**
+ * The workers of an attempt, as they follow the members that it is given. New ones prepare in the background, while the
+ * others search. Used by the coordinator's thread.
+ */
+final class Roster {
+    private final Session session;
+    private final Waves waves;
+    private final List<Seat> ready = new ArrayList<>();
+    private final List<Seat> joining = new ArrayList<>();
+    private int nextNumber;
+
+    Roster(Session session, Waves waves) {
+        this.session = session;
+        this.waves = waves;
+    }
+
+    /** Returns the workers that have joined and not left, oldest first. */
+    List<Seat> ready() {
+        return List.copyOf(ready);
+    }
+
+    boolean anyJoining() {
+        return !joining.isEmpty();
+    }
+
+    /** Returns the ready workers that fit into some members' threads, oldest first. */
+    List<Seat> within(List<Assignment.Member> members) {
+        Map<Peer, Integer> room = threadsOf(members);
+        return ready.stream()
+                .filter(seat -> room.merge(seat.node(), -1, Integer::sum) >= 0)
+                .toList();
+    }
+
+    /** Makes workers join on some members' free threads, until there are {@code most} on them. */
+    void enlist(List<Assignment.Member> members, int most, Runnable then) {
+        Map<Peer, Integer> room = threadsOf(members);
+        int present = 0;
+        for (List<Seat> seats : List.of(ready, joining)) {
+            for (Seat seat : seats) {
+                present += room.merge(seat.node(), -1, Integer::sum) >= 0 ? 1 : 0;
+            }
+        }
+        List<Seat> newcomers = new ArrayList<>();
+        for (Assignment.Member member : members) {
+            while (present + newcomers.size() < most && room.merge(member.peer(), -1, Integer::sum) >= 0) {
+                newcomers.add(new Seat(nextNumber++, member.peer()));
+            }
+        }
+        joining.addAll(newcomers);
+        waves.send(newcomers, new Order.Join(session.plan()), _ -> {
+            joining.removeAll(new HashSet<>(newcomers));
+            ready.addAll(newcomers);
+            then.run();
+        });
+    }
+
+    /** Dismisses the ready workers but some. No wave is on its way through them, and they hold nothing. */
+    void retain(Set<Seat> staying) {
+        List<Seat> leaving =
+                ready.stream().filter(seat -> !staying.contains(seat)).toList();
+        ready.retainAll(staying);
+        waves.send(leaving, new Order.Leave(), _ -> {});
+    }
+
+    /** Abandons all that is under way, and dismisses every worker. */
+    void dismissAll(Runnable then) {
+        waves.cancelAll();
+        waves.send(joining, new Order.Leave(), _ -> {});
+        List<Seat> leaving = ready();
+        ready.clear();
+        joining.clear();
+        waves.send(leaving, new Order.Leave(), _ -> then.run());
+    }
+
+    private static Map<Peer, Integer> threadsOf(List<Assignment.Member> members) {
+        Map<Peer, Integer> threads = new HashMap<>();
+        members.forEach(member -> threads.merge(member.peer(), member.threads(), Integer::sum));
+        return threads;
+    }
+}

@@ -1,0 +1,238 @@
+package org.reachline.explore.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.Status;
+import org.reachline.explore.message.StoredFile;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Progress;
+
+/**
+ * Takes a group of workers from one checkpoint to the counts. Used by the coordinator's thread.
+ *
+ * <p>The workers search with no barrier. They are brought to a consistent cut only to see whether the search is over, to
+ * save a checkpoint, or to move shards.
+ */
+final class SearchController {
+    private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A checkpoint holds everything, so large ones are further apart than the user asked. */
+    private static final int SEARCHING_PER_SAVING = 20;
+
+    private final Session session;
+    private final CheckOptions options;
+    private final Parts parts;
+    private final Poller poller;
+    private final Balancer balancer;
+    private final long startNanos;
+    private Progress.Phase phase = Progress.Phase.PREPARING;
+    private long savedNanos;
+    private long savingNanos;
+
+    /** While shards move, one wave may count some of them twice. */
+    private boolean moving;
+
+    /** What lasts for the whole attempt. {@code finish} is told whether every state was counted. */
+    record Parts(Waves waves, Roster roster, Checkpoints checkpoints, Ledger ledger, Handle handle, Finish finish) {}
+
+    /** What follows the search. */
+    @FunctionalInterface
+    interface Finish {
+        void accept(boolean complete);
+    }
+
+    /** The roster has a ready worker. */
+    SearchController(Session session, CheckOptions options, Parts parts, Manifest from) {
+        this.session = session;
+        this.options = options;
+        this.parts = parts;
+        balancer = new Balancer(session, parts.roster().ready(), from.shardFunction(), from.pendingMarkings());
+        poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
+        startNanos = session.nanoTime();
+        savedNanos = startNanos;
+    }
+
+    void start(Manifest from) {
+        parts.waves().send(parts.roster().ready(), balancer.current(), _ -> {
+            if (from.files().isEmpty()) {
+                parts.waves().send(parts.roster().ready(), new Order.Begin(), _ -> search());
+            } else {
+                restore(from);
+            }
+        });
+    }
+
+    private void restore(Manifest from) {
+        phase = Progress.Phase.RESTORING;
+        List<Seat> owners = balancer.current().owners();
+        List<Order.Reading> readings = new ArrayList<>();
+        for (StoredFile file : from.files()) {
+            readings.add(new Order.Reading(
+                    owners.get(readings.size() % owners.size()).number(), file));
+        }
+        parts.waves()
+                .send(
+                        owners,
+                        new Order.Load(readings),
+                        _ -> poller.settle(status -> {
+                            checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
+                            savedNanos = session.nanoTime();
+                            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
+                            search();
+                        }));
+    }
+
+    private void search() {
+        phase = Progress.Phase.SEARCHING;
+        poller.poll(Order.Phase.EXPAND, status -> {
+            if (options.failFast() && !parts.ledger().faults().isEmpty()) {
+                parts.finish().accept(false);
+            } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
+                poller.settle(cut -> {
+                    if (cut.pendingMarkings() == 0) {
+                        count();
+                    } else {
+                        search();
+                    }
+                });
+            } else if (checkpointDue()) {
+                save();
+            } else {
+                adjustGroup();
+            }
+        });
+    }
+
+    private void observe(Status status) {
+        balancer.observe(status.pendingMarkings());
+        int useful = phase == Progress.Phase.SEARCHING
+                ? balancer.usefulOwners()
+                : balancer.current().owners().size();
+        parts.handle().show(parts.ledger().progress(phase, useful));
+        if (Arrays.stream(status.states()).anyMatch(states -> states > options.maxStates())
+                && !moving
+                && phase != Progress.Phase.RESTORING) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT,
+                    "more than " + options.maxStates() + " states, the limit that --max-states sets");
+        }
+    }
+
+    private void adjustGroup() {
+        Roster roster = parts.roster();
+        boolean spread = options.spread() > 0;
+        List<Seat> available = roster.within(parts.handle().members());
+        Set<Seat> staying = new HashSet<>(available);
+        staying.addAll(balancer.current().owners());
+        if (!parts.checkpoints().busy()) {
+            roster.retain(staying);
+        }
+        boolean young =
+                session.nanoTime() - startNanos < session.environment().limits().aloneNanos();
+        if (spread || !young || available.isEmpty()) {
+            roster.enlist(
+                    parts.handle().members(),
+                    spread ? Integer.MAX_VALUE : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
+                    () -> {});
+        }
+        List<Seat> wanted = balancer.choose(available, spread);
+        if (!wanted.isEmpty() && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
+            survey(wanted);
+        } else {
+            poller.afterPause(this::search);
+        }
+    }
+
+    private void survey(List<Seat> wanted) {
+        Order.Survey order = new Order.Survey(balancer.sampleSize(wanted.size()));
+        parts.waves()
+                .send(
+                        balancer.current().owners(),
+                        order,
+                        status -> balancer.propose(
+                                        wanted,
+                                        status.notesOf(Note.Surveyed.class),
+                                        parts.ledger().busyNanos())
+                                .ifPresentOrElse(this::move, this::search));
+    }
+
+    private void move(Order.Assign assignment) {
+        long heldNanos = session.nanoTime();
+        poller.settle(before -> {
+            moving = true;
+            parts.waves()
+                    .send(
+                            parts.roster().ready(),
+                            assignment,
+                            _ -> poller.settle(after -> {
+                                moving = false;
+                                checkState(
+                                        Arrays.equals(before.states(), after.states()), "states were lost in a move");
+                                balancer.adopt(
+                                        assignment,
+                                        session.nanoTime() - heldNanos,
+                                        parts.ledger().busyNanos());
+                                search();
+                            }));
+        });
+    }
+
+    private boolean checkpointDue() {
+        long interval =
+                Math.max(TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()), SEARCHING_PER_SAVING * savingNanos);
+        return !parts.checkpoints().busy()
+                && (parts.handle().suspending() || session.nanoTime() - savedNanos >= interval);
+    }
+
+    private void save() {
+        boolean handingOver = parts.handle().suspending();
+        poller.settle(_ -> {
+            long heldNanos = session.nanoTime();
+            List<Seat> owners = balancer.current().owners();
+            Manifest manifest = parts.ledger().cut(balancer.current().map().function(), handingOver);
+            parts.waves()
+                    .send(
+                            owners,
+                            new Order.Save(parts.checkpoints().begin(manifest, owners)),
+                            _ -> poller.settle(_ -> {
+                                savedNanos = session.nanoTime();
+                                savingNanos = savedNanos - heldNanos;
+                                if (handingOver) {
+                                    handOver();
+                                } else {
+                                    poller.poll(Order.Phase.EXPAND, _ -> poller.afterPause(this::search));
+                                }
+                            }));
+        });
+    }
+
+    private void handOver() {
+        if (!parts.checkpoints().busy() || session.nanoTime() - savedNanos > HANDOVER_NANOS) {
+            throw new InterruptedAttemptException("suspended");
+        }
+        poller.poll(Order.Phase.HOLD, _ -> poller.afterPause(this::handOver));
+    }
+
+    private void count() {
+        phase = Progress.Phase.COUNTING;
+        poller.poll(Order.Phase.COUNT, _ -> {
+            if (parts.ledger().counted() == balancer.current().owners().size()) {
+                parts.finish().accept(true);
+            } else {
+                poller.afterPause(this::count);
+            }
+        });
+    }
+}

@@ -1,0 +1,27 @@
+package org.reachline.explore.group;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.reachline.explore.message.Seat;
+import org.reachline.transport.Peer;
+
+/** Chooses the nodes that may keep copies of a node's files: on other machines, if there are any. */
+public final class CopyTargets {
+    private static final int CANDIDATES = 4;
+
+    private CopyTargets() {}
+
+    /** Each node starts with its successor in the group, so that the copies spread evenly. */
+    public static List<Peer> of(Peer node, List<Seat> group, List<Peer> spares) {
+        List<Peer> others =
+                new ArrayList<>(group.stream().map(Seat::node).distinct().toList());
+        Collections.rotate(others, -others.indexOf(node));
+        others.addAll(spares);
+        others.removeIf(peer -> peer.name().equals(node.name()));
+        if (others.stream().anyMatch(peer -> !peer.machine().equals(node.machine()))) {
+            others.removeIf(peer -> peer.machine().equals(node.machine()));
+        }
+        return others.stream().distinct().limit(CANDIDATES).toList();
+    }
+}

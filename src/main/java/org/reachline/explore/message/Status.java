@@ -1,0 +1,55 @@
+package org.reachline.explore.message;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What some workers report, added up.
+ *
+ * @param sentBytes the size of the batches that they have sent since their last reports; no batch is empty
+ * @param receivedBytes the size of those that they have taken in since then
+ * @param unsettled how many of them have states to send, or files to read or write
+ * @param states the visited states of each configuration; empty if none of them has tables
+ * @param busyNanos for how long they worked since then
+ * @param networkBytes what they put on the network since then
+ */
+public record Status(
+        long sentBytes,
+        long receivedBytes,
+        int unsettled,
+        long pendingMarkings,
+        long[] states,
+        long memoryBytes,
+        long busyNanos,
+        long networkBytes,
+        List<Note> notes) {
+    public static final Status NONE = new Status(0, 0, 0, 0, new long[0], 0, 0, 0, List.of());
+
+    public Status plus(Status other) {
+        long[] allStates = Arrays.copyOf(states, Math.max(states.length, other.states.length));
+        for (int index = 0; index < other.states.length; index++) {
+            allStates[index] = Math.addExact(allStates[index], other.states[index]);
+        }
+        return new Status(
+                sentBytes + other.sentBytes,
+                receivedBytes + other.receivedBytes,
+                unsettled + other.unsettled,
+                pendingMarkings + other.pendingMarkings,
+                allStates,
+                memoryBytes + other.memoryBytes,
+                busyNanos + other.busyNanos,
+                networkBytes + other.networkBytes,
+                other.notes.isEmpty()
+                        ? notes
+                        : Stream.concat(notes.stream(), other.notes.stream()).toList());
+    }
+
+    public long totalStates() {
+        return Arrays.stream(states).reduce(0, Math::addExact);
+    }
+
+    public <T extends Note> List<T> notesOf(Class<T> kind) {
+        return notes.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+}

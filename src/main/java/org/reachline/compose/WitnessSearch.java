@@ -23,8 +23,8 @@ final class WitnessSearch {
     /** In the queue that weighs both, a state that is twice as rare counts as this many tokens nearer. */
     private static final int TOKENS_PER_RARITY = 2;
 
-    /** All goals together spend this part of one goal's limit on paths of their own, which tend to be shorter. */
-    private static final int FRESH_START_DIVISOR = 10;
+    /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
+    private static final long FRESH_START_WORK = 2_000_000;
 
     private final SymbolicTask task;
     private final Meter meter;
@@ -80,7 +80,7 @@ final class WitnessSearch {
             }
         })) {
             BooleanSupplier done = () -> !open.containsKey(target);
-            search.run(work / FRESH_START_DIVISOR / targets.size(), done);
+            search.run(Math.min(work, FRESH_START_WORK * 10 / Math.max(10, targets.size())), done);
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
                     search.reach(visit);

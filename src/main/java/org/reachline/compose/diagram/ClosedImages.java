@@ -1,48 +1,25 @@
 package org.reachline.compose.diagram;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-
 /**
- * Takes images whose every node is closed, as soon as it is made, under the relation that starts at its level. Where
- * no level has one, they are plain images.
+ * Takes images whose every node is closed under its {@link Scope} as soon as it is made. Under {@link Scope#NONE} they are
+ * plain images. A result depends on the scope that it is closed under, and not on the one that its set was.
  */
 final class ClosedImages {
     private final Forest forest;
-    private final @Nullable Relation[] byLevel;
-    /** Which of a relation's operations names these images in the cache. */
-    private final int operationOffset;
+    private final int closing;
 
-    private ClosedImages(Forest forest, List<Optional<Relation>> byLevel, int operationOffset) {
+    ClosedImages(Forest forest) {
         this.forest = forest;
-        this.operationOffset = operationOffset;
-        this.byLevel = new Relation[byLevel.size()];
-        Arrays.setAll(this.byLevel, level -> byLevel.get(level).orElse(null));
+        closing = forest.cache.newOperations(1);
     }
 
-    /** Takes for each level the relation that starts there, if there is one. */
-    static ClosedImages under(Forest forest, List<Optional<Relation>> byLevel) {
-        return new ClosedImages(forest, byLevel, Relation.CLOSED_IMAGE);
-    }
-
-    static ClosedImages plain(Forest forest) {
-        return new ClosedImages(forest, List.of(), Relation.IMAGE);
-    }
-
-    @Nullable
-    Relation startingAt(int level) {
-        return level < byLevel.length ? byLevel[level] : null;
-    }
-
-    /** Closes the image of a set that is closed itself, without ever building the image alone. */
-    int image(int set, Relation relation, int level) {
+    /** Takes a set that is closed under one scope, and closes its image under another without building the image alone. */
+    int image(int set, Relation relation, Scope from, Scope to) {
         if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
-            return set;
+            return close(set, from, to);
         }
-        int operation = relation.operations + operationOffset;
-        int known = forest.cache.get(operation, set, 0);
+        int operation = relation.operations + Relation.IMAGE;
+        int known = forest.cache.get(operation, set, to.number);
         if (known != ResultCache.MISSING) {
             return known;
         }
@@ -50,35 +27,65 @@ final class ClosedImages {
         forest.meter.spend(nodes.width(set));
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            for (Arc arc = relation.arcs(nodes.value(edge)); arc != Arc.END; arc = arc.next) {
-                add(result, arc.target, image(nodes.child(edge), arc.below, level + 1), level);
+            int value = nodes.value(edge);
+            for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
+                add(result, arc.target, follow(arc, nodes.child(edge), from.below(value), to), to);
             }
         }
-        return forest.cache.put(operation, set, 0, finish(result, level));
+        return forest.cache.put(operation, set, to.number, finish(result, to));
     }
 
-    /** Applies a level's relation to one value of a node under construction, and queues the values that grow. */
-    void fire(NodeBuilder result, int value, int level) {
-        Relation relation = startingAt(level);
-        if (relation != null) {
+    /** Takes a set that is closed under one scope, and closes it under another. */
+    int close(int set, Scope from, Scope to) {
+        if (from == to || set <= Forest.UNIT) {
+            return set;
+        }
+        int known = forest.cache.get(closing, set, to.number);
+        if (known != ResultCache.MISSING) {
+            return known;
+        }
+        Nodes nodes = forest.nodes;
+        forest.meter.spend(nodes.width(set));
+        NodeBuilder result = forest.open();
+        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
+            int value = nodes.value(edge);
+            add(result, value, close(nodes.child(edge), from.below(value), to.below(value)), to);
+        }
+        return forest.cache.put(closing, set, to.number, finish(result, to));
+    }
+
+    /**
+     * Returns what an arc makes of a child, closed for its place below the arc's target in a node of the given scope.
+     * Relations are asked about the target only once it is known to be reached, since asking can grow a level or fail.
+     */
+    int follow(Arc arc, int child, Scope childScope, Scope nodeScope) {
+        if (!nodeScope.knows(arc.target) && image(child, arc.below, Scope.NONE, Scope.NONE) == Forest.EMPTY) {
+            return Forest.EMPTY;
+        }
+        return image(child, arc.below, childScope, nodeScope.below(arc.target));
+    }
+
+    /** Applies a scope's moves to one value of a node under construction, and queues the values that grow. */
+    void fire(NodeBuilder result, int value, Scope scope) {
+        if (scope.moves != null) {
             forest.meter.spend(1);
-            for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
-                add(result, arc.target, image(result.child(value), arc.below, level + 1), level);
+            for (Arc arc = scope.moves.arcs(value); arc != Arc.END; arc = arc.next) {
+                add(result, arc.target, follow(arc, result.child(value), scope.below(value), scope), scope);
             }
         }
     }
 
     /** Adds a closed set below a value, and queues the value if it must be fired again. */
-    void add(NodeBuilder result, int value, int set, int level) {
-        if (result.add(value, set) && startingAt(level) != null) {
+    private static void add(NodeBuilder result, int value, int set, Scope scope) {
+        if (result.add(value, set) && scope.moves != null) {
             result.enqueue(value);
         }
     }
 
     /** Fires the queued values until none grows, and returns the node. */
-    int finish(NodeBuilder result, int level) {
+    private int finish(NodeBuilder result, Scope scope) {
         for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
-            fire(result, value, level);
+            fire(result, value, scope);
         }
         return forest.finish(result);
     }

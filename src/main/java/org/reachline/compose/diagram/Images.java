@@ -15,12 +15,12 @@ public final class Images {
 
     public Images(Forest forest) {
         this.forest = forest;
-        forward = ClosedImages.plain(forest);
+        forward = new ClosedImages(forest);
     }
 
     /** Returns all that the relation pairs the set's vectors with. */
     public int image(int set, Relation relation) {
-        return forward.image(set, relation, 0);
+        return forward.image(set, relation, Scope.NONE, Scope.NONE);
     }
 
     /** Returns the vectors of a set that the relation pairs with any of the targets. */

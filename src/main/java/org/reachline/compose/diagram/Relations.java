@@ -39,14 +39,22 @@ public final class Relations implements AutoCloseable {
 
     /** Returns all pairs of some relations of one level, none of which is the identity. */
     public Relation union(List<Relation> members) {
-        if (members.size() == 1) {
-            return members.getFirst();
-        }
+        return members.size() == 1 ? members.getFirst() : union(members, true);
+    }
+
+    /** Returns those pairs of some relations of one level that change that level's value. */
+    Relation changing(List<Relation> members) {
+        return union(members, false);
+    }
+
+    private Relation union(List<Relation> members, boolean withLoops) {
         return of(value -> {
             Arc all = Arc.END;
             for (Relation member : members) {
                 for (Arc arc = member.arcs(value); arc != Arc.END; arc = arc.next) {
-                    all = new Arc(arc.target, arc.below, arc.labels, all);
+                    if (withLoops || arc.target != value) {
+                        all = new Arc(arc.target, arc.below, arc.labels, all);
+                    }
                 }
             }
             return all;

@@ -6,13 +6,14 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Closes sets under some relations by saturation: each node is closed under the relations that start at its level as
+ * Closes sets under some relations by saturation: each node is closed under the relations of its {@link Scope} as
  * soon as it is made, so the sets on the way stay close to the final one in size.
  */
 public final class Saturation {
     private final Forest forest;
     private final ClosedImages closed;
-    private final int closing;
+    private final List<Optional<Relation>> byLevel;
+    private final Scope scope;
     private final int blocking;
     private final Relations relations;
     private final Images images;
@@ -22,15 +23,16 @@ public final class Saturation {
     public Saturation(Forest forest, Relations relations, List<Optional<Relation>> byLevel) {
         this.forest = forest;
         this.relations = relations;
-        closed = ClosedImages.under(forest, byLevel);
+        this.byLevel = byLevel;
+        closed = new ClosedImages(forest);
+        scope = new Scopes(forest, relations, byLevel).top();
         images = new Images(forest);
-        closing = forest.cache.newOperations(1);
         blocking = forest.cache.newOperations(1);
     }
 
     /** Returns all that can be reached from a set. */
     public int close(int set) {
-        return close(set, 0);
+        return closed.close(set, Scope.NONE, scope);
     }
 
     /** Returns the vectors of a set that none of the relations pairs with anything. */
@@ -42,20 +44,8 @@ public final class Saturation {
         return closed;
     }
 
-    private int close(int set, int level) {
-        if (set <= Forest.UNIT) {
-            return set;
-        }
-        int known = forest.cache.get(closing, set, 0);
-        if (known != ResultCache.MISSING) {
-            return known;
-        }
-        Nodes nodes = forest.nodes;
-        NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            closed.add(result, nodes.value(edge), close(nodes.child(edge), level + 1), level);
-        }
-        return forest.cache.put(closing, set, 0, closed.finish(result, level));
+    Scope scope() {
+        return scope;
     }
 
     private int blocked(int set, int level) {
@@ -68,7 +58,7 @@ public final class Saturation {
         }
         Nodes nodes = forest.nodes;
         forest.meter.spend(nodes.width(set));
-        Relation relation = closed.startingAt(level);
+        Relation relation = byLevel.get(level).orElse(null);
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
             int rest = blocked(nodes.child(edge), level + 1);

@@ -11,10 +11,12 @@ package org.reachline.compose.diagram;
 public final class TimeSaturation {
     private final Forest forest;
     private final ClosedImages steps;
+    private final Scope top;
 
     public TimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
         this.steps = steps.closedImages();
+        top = steps.scope();
     }
 
     /**
@@ -25,15 +27,15 @@ public final class TimeSaturation {
      * @param tick has at most one arc for each value, and reaches the identity only below the last level
      */
     public int close(int set, int closedPart, Relation tick) {
-        return close(set, closedPart, tick, 0);
+        return close(set, closedPart, tick, top);
     }
 
-    private int close(int set, int closedPart, Relation tick, int level) {
+    private int close(int set, int closedPart, Relation tick, Scope scope) {
         if (set == closedPart || tick == Relation.IDENTITY) {
             return set;
         }
         int operation = tick.operations + Relation.CLOSURE;
-        int known = forest.cache.get(operation, set, 0);
+        int known = forest.cache.get(operation, set, scope.number);
         if (known != ResultCache.MISSING) {
             return known;
         }
@@ -50,23 +52,23 @@ public final class TimeSaturation {
         }
         try (Forest.Root key = forest.hold(set)) {
             for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
-                propagate(value, result, done, tick.arcs(value), level);
+                propagate(value, result, done, tick.arcs(value), scope);
                 forest.tidy();
             }
             forest.finish(done);
-            return forest.cache.put(operation, key.get(), 0, forest.finish(result));
+            return forest.cache.put(operation, key.get(), scope.number, forest.finish(result));
         }
     }
 
-    private void propagate(int value, NodeBuilder result, NodeBuilder done, Arc tick, int level) {
+    private void propagate(int value, NodeBuilder result, NodeBuilder done, Arc tick, Scope scope) {
         forest.meter.spend(1);
         if (tick != Arc.END && tick.target == value) {
-            result.replace(value, close(result.child(value), done.child(value), tick.below, level + 1));
+            result.replace(value, close(result.child(value), done.child(value), tick.below, scope.below(value)));
         } else if (tick != Arc.END
-                && result.add(tick.target, steps.image(result.child(value), tick.below, level + 1))) {
+                && result.add(tick.target, steps.follow(tick, result.child(value), scope.below(value), scope))) {
             result.enqueue(tick.target);
         }
         done.replace(value, result.child(value));
-        steps.fire(result, value, level);
+        steps.fire(result, value, scope);
     }
 }

@@ -1,0 +1,62 @@
+package org.reachline.compose.diagram;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that a node is closed under: those that start at its level, and those from above that change no value on the
+ * way to it. So a step that only tests a higher level is still saturated low down, wherever that test holds.
+ */
+final class Scope {
+    /** Holds no steps, on any level. It is shared between threads, and never changes. */
+    static final Scope NONE = new Scope(0, List.of(), null, _ -> Scope.NONE);
+
+    /** Names the scope in the result cache. */
+    final int number;
+
+    /** The steps that change this level's value; null if there can be none. The others belong to the scopes below. */
+    final @Nullable Relation moves;
+
+    private final List<Relation> members;
+    private final Function<List<Relation>, Scope> nextLevel;
+    private @Nullable Scope[] below = {};
+
+    /** {@code nextLevel} gives the scope of the next level down that inherits some relations. */
+    Scope(int number, List<Relation> members, @Nullable Relation moves, Function<List<Relation>, Scope> nextLevel) {
+        this.number = number;
+        this.members = members;
+        this.moves = moves;
+        this.nextLevel = nextLevel;
+    }
+
+    /** Whether {@link #below} can answer without asking any relation about this value. */
+    boolean knows(int value) {
+        return moves == null || (value < below.length && below[value] != null);
+    }
+
+    /** Returns the scope of this value's child. */
+    Scope below(int value) {
+        Scope known = value < below.length ? below[value] : null;
+        return known != null ? known : this == NONE ? this : learn(value);
+    }
+
+    private Scope learn(int value) {
+        List<Relation> inherited = new ArrayList<>();
+        for (Relation member : members) {
+            for (Arc arc = member.arcs(value); arc != Arc.END; arc = arc.next) {
+                if (arc.target == value && arc.below != Relation.IDENTITY) {
+                    inherited.add(arc.below);
+                }
+            }
+        }
+        if (value >= below.length) {
+            below = Arrays.copyOf(below, value + value / 2 + 2);
+        }
+        Scope scope = nextLevel.apply(inherited);
+        below[value] = scope;
+        return scope;
+    }
+}

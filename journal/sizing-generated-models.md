@@ -1,51 +1,44 @@
-# Sizing generated models
+# Generating realistic models of a wanted size
 
 ## The problem
 
-A night must have a fixed mix: a largest configuration near a requested size, 60/25/15% of the states by class, and no edit
-far past the largest. The generator tries thousands of candidate lines and edits for one night, so it needs the size of
-each at once, up to 2e9 states.
+The first generator's nights were too kind: composition answered 99.95% of their states. Its lines had short timers and
+met only at their ends. Real lines have watchdogs, scan cycles and windows in tenths of a second, and a night of those took
+574 s on 400 machines where a generated one took 15 s. The generator now has 14 families of such lines. Each needs a way to
+get a wanted number of states without counting.
 
 ## What was tried
 
-Each formula was fitted by ridge regression, on the logarithm of the count, to random lines of every pace and layout. The
-error is the factor between estimate and count, by five-fold cross-validation over lines.
+| Method | Error | Verdict |
+|---|---|---|
+| A product of each instance's phases, fitted to 1,657 counted lines (the first generator) | Median 1.2x, 90th percentile 1.5x, worst 37x | It took 237 fitted weights and knew one kind of line. Each new family would need a new formula. |
+| Counting candidates while generating | None | Not built. The files for a seed would depend on what the engines can count, which favours kind models. |
+| A table of counted sizes for each family; the nearest row's pace is scaled by a power | See below | In use: about 100 rows, and no knowledge of a family. |
 
-| Formula | Short timers, median / p90 | Long timers | Windows |
-|---|---|---|---|
-| Product of each instance's phases, with weights by kind; lines up to about 2e6 states | 1.51 / 3.00 | 1.79 / 5.28 | 1.76 / 5.70 |
-| With the share of phases that a step can lead to, tied timers and common rhythms, and the template faults below mended (`1cabca1`) | 1.12 / 1.40 | 1.46 / 2.61 | 1.10 / 1.34 |
-| Refitted with lines up to about 3e9 states (`63a93eb`, in use); configurations above 1e7 | 1.18 / 1.54 | 1.17 / 1.46 | 1.11 / 1.41 |
+The rows in `sizes.txt` were counted by an independent breadth-first explorer, on a busy machine in about 20 minutes of four cores.
+`FamilyTest` counts the small ones again, so a change to a family cannot leave the table stale unnoticed.
 
-The last fit used 1,657 lines, counted by a throwaway explorer, by composition and by exploration. Another 62 gave no
-count within their limit and were left out, so the largest long-timer lines are under-represented. Untimed lines are
-within 1.05 / 1.18. The worst long-timer miss is 37x too low, on a mode that bypasses a station next to a buffer.
+In the night of seed 1 with `--largest 1e6`, 21 of 26 lines were within a factor of two of their estimate. The rest were at 0.2, 0.4,
+0.5, 3.5 and 11.6 times it. The last is a furnace with a degraded mode, which multiplies its states by far more than the three
+that is assumed. No row is above 2e8 states, so a full night's three largest lines are extrapolated, and were not counted.
 
-Counting candidates by composition was not built. It would be exact, but the files for a seed would then depend on
-whether composition succeeds, which would favour the models that it is good at.
+A night draws all durations with the counted seed, and its own seed chooses only ranks, modes and edits. Other durations would
+leave the sizes to chance: see the bottling line below.
 
 ## Wrong guesses
 
-- The first outliers were faults in the modules, not in the formula. A conveyor's short cut had a shorter timer than the
-  normal way, which then never fired. Its replacement did not signal the hand-over and so copied parts. A cell could skip
-  its check while the gauge still ran.
-- Common factors in the loop times of neighbours were expected to cut the count everywhere. With long timers they do so only
-  between the feeder and the first station: further on, upstream delays supply every offset.
-- The first short timers gave 3.7 successors a state at 1e7 states. Instant decisions, windows of one unit and more
-  branches raised that to between 6 and 7 at full size, still short of the 8 that was wanted. Untimed lines have 13 and
-  long timers 2.
+- States were expected to grow with the pace. They do not always: three vehicles have 5.2e7 states at pace 6 and 2.7e7 at pace 15,
+  and a bottling line has 3.1e7 at pace 13 and 1.0e7 at 20. Rounding decides which unit is the bottleneck. Such rows give a negative
+  power, so they are left out of the table.
+- The bottling line had 92,381 states at its smallest, where about 1,000 were expected. The drawn palletiser was slower than the filler,
+  so every buffer filled. Its nominal times now leave a margin, and the smallest line has 7,727.
+- Two furnaces in tenths of a second pass 1.1e8 states even with windows of one tick, as the offset between them takes every value.
+  The furnace's pace is therefore the clock's resolution.
 
-## Real nights
+## Edits that make a line a hundred times larger
 
-Five seeds not used for fitting, 300 revisions, `--largest 2e9`, counted by composition. The estimates for each were
-2.0e12 states and 60/25/15%, within one point.
+A slipping pallet or a skipped scan does that, but by a factor that depends on the line and its size, so a night would have no
+known scale. The edit rebuilds the line from the table instead. The one such revision that was counted grew 69 times.
+An ordinary edit can come close by accident: a check added to a case packer gave 28 times the states.
 
-| Seed | States | Yesterday's largest | Largest of the night | Loose / shared / slow | In changed lines | Successors a state |
-|---|---|---|---|---|---|---|
-| 101 | 1.4e12 | 9.3e8 | 5.8e9 | 46 / 29 / 26% | 40% | 6.1 |
-| 102 | 2.4e12 | 2.8e9 | 3.9e9 | 60 / 29 / 11% | 44% | 6.6 |
-| 103 | 2.6e12 | 2.0e9 | 2.9e9 | 51 / 34 / 15% | 40% | 7.2 |
-| 104 | 2.5e12 | 3.4e9 | 5.3e9 | 63 / 26 / 11% | 45% | 6.8 |
-| 105 | 2.1e12 | 2.1e9 | 2.7e9 | 68 / 19 / 13% | 46% | 6.1 |
-
-All 119 mistakes gave a deadlock, and no rename changed a count. Generating a full night took 4 to 7 s on a busy machine.
+Generated revisions are all valid. One with a typing error costs no time to refuse, and would make `check` exit 2 on a whole night.

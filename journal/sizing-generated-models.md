@@ -29,7 +29,8 @@ leave the sizes to chance: see the bottling line below.
 
 - States were expected to grow with the pace. They do not always: three vehicles have 5.2e7 states at pace 6 and 2.7e7 at pace 15,
   and a bottling line has 3.1e7 at pace 13 and 1.0e7 at 20. Rounding decides which unit is the bottleneck. Such rows give a negative
-  power, so they are left out of the table.
+  power, so they are left out of the table. Beyond the largest row the power is at least 2.5: the vehicles' measured 0.8 would give a
+  pace of over 1,000 for 2e9 states.
 - The bottling line had 92,381 states at its smallest, where about 1,000 were expected. The drawn palletiser was slower than the filler,
   so every buffer filled. Its nominal times now leave a margin, and the smallest line has 7,727.
 - Two furnaces in tenths of a second pass 1.1e8 states even with windows of one tick, as the offset between them takes every value.

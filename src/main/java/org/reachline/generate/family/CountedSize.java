@@ -28,15 +28,19 @@ record CountedSize(Family family, Dimensions dimensions, long states) {
         return new Dimensions(nearest.dimensions.units(), Math.max(FASTEST_PACE, pace));
     }
 
-    /** States grow as a power of the pace, which another line with the same equipment reveals. */
+    /**
+     * States grow as a power of the pace, which another line with the same equipment reveals. The power rises as the
+     * windows widen, so a low one is not trusted beyond the counted sizes.
+     */
     private double exponentTowards(double wanted) {
+        boolean beyondAll = ALL.stream().noneMatch(size -> size.family == family && (double) size.states >= wanted);
         Stream<CountedSize> alike = ALL.stream()
                 .filter(other -> other.family == family && other.dimensions.units() == dimensions.units())
                 .filter(other -> !other.equals(this));
         return nearest(alike, wanted)
                 .map(other -> StrictMath.log((double) other.states / (double) states)
                         / StrictMath.log((double) other.dimensions.pace() / dimensions.pace()))
-                .map(exponent -> Math.max(1, exponent))
+                .map(exponent -> Math.max(beyondAll ? USUAL_EXPONENT : 1, exponent))
                 .orElse(USUAL_EXPONENT);
     }
 

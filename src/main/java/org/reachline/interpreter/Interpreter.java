@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -21,13 +22,28 @@ import org.reachline.model.Switch;
  */
 public final class Interpreter {
     private final Model model;
-    private final List<Supplier<Net>> nets = new ArrayList<>();
+    private final List<Supplier<Net>> nets;
     private final List<List<Integer>> switchesFrom;
+    private final @Nullable SearchBudget budget;
 
     public Interpreter(Model model) {
         this.model = model;
+        budget = null;
+        nets = new ArrayList<>();
         switchesFrom = model.switchesBySource();
         model.configurations().forEach(configuration -> nets.add(Suppliers.memoize(() -> new Net(configuration))));
+    }
+
+    private Interpreter(Interpreter plain, SearchBudget budget) {
+        model = plain.model;
+        nets = plain.nets;
+        switchesFrom = plain.switchesFrom;
+        this.budget = budget;
+    }
+
+    /** Returns an interpreter for one thread, which lists edges only while a budget lasts, and then throws. */
+    public Interpreter within(SearchBudget limit) {
+        return new Interpreter(this, limit);
     }
 
     public State initial() {
@@ -144,6 +160,7 @@ public final class Interpreter {
                 .anyMatch(delay -> new StepSearch(
                                 new Moment(net, state, delay),
                                 model.rules().firing(),
+                                () -> spend(state),
                                 step -> wanted.test(new Edge(new Move.Fire(delay, step), net.fire(state, delay, step))))
                         .run(candidates));
     }
@@ -152,12 +169,19 @@ public final class Interpreter {
         for (int index : switchesFrom.get(state.configuration())) {
             long last = isOpen(state, index) ? Math.min(longestWait, timeToSettle(state, index)) : -1;
             for (long delay = 0; delay <= last; delay++) {
+                spend(state);
                 if (wanted.test(new Edge(new Move.Reconfigure(delay, index), reconfigure(state, delay, index)))) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private void spend(State state) {
+        if (budget != null) {
+            budget.spendOnEdge(model.configurations().get(state.configuration()));
+        }
     }
 
     private boolean isOpen(State state, int switchIndex) {

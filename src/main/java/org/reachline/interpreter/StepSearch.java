@@ -11,8 +11,10 @@ import org.reachline.model.Rules;
 /**
  * Offers each step of one moment, once, to a predicate. Every method returns true as soon as one is accepted. Nothing
  * recurses, so any number of transitions may compete.
+ *
+ * @param onTry is run before each piece of work of about the size of the net, and may throw to end the search
  */
-record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> wanted) {
+record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<List<Integer>> wanted) {
     /** The steps that contain some transitions and lack some others. */
     private record Branch(BitSet chosen, BitSet leftOut) {}
 
@@ -25,8 +27,7 @@ record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> w
             if (next == candidates.size() || (firing == Rules.Firing.SINGLE && !positions.isEmpty())) {
                 next = positions.pop();
                 start.clear(candidates.get(next));
-            } else if (moment.feasibleAlone(candidates.get(next))
-                    && moment.tokensSuffice(setOf(start), candidates.get(next))) {
+            } else if (admits(start, candidates.get(next))) {
                 positions.push(next);
                 start.set(candidates.get(next));
                 if (complete(start)) {
@@ -46,6 +47,7 @@ record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> w
         Deque<Branch> branches = new ArrayDeque<>();
         branches.push(new Branch(start, new BitSet()));
         while (!branches.isEmpty()) {
+            onTry.run();
             Branch branch = branches.pop();
             BitSet leftOut = branch.leftOut();
             TransitionSet chosen = setOf(branch.chosen());
@@ -64,6 +66,14 @@ record StepSearch(Moment moment, Rules.Firing firing, Predicate<List<Integer>> w
             }
         }
         return false;
+    }
+
+    private boolean admits(BitSet start, int spontaneous) {
+        if (start.isEmpty()) {
+            return moment.feasibleAlone(spontaneous);
+        }
+        onTry.run();
+        return moment.admits(setOf(start), spontaneous);
     }
 
     private TransitionSet setOf(BitSet transitions) {

@@ -14,10 +14,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
 import org.reachline.language.text.DependencyOrder;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
 
 /**
@@ -27,12 +29,23 @@ import org.reachline.task.Task;
 public final class FrozenStates implements CycleSample {
     private static final int MOST_EDGES_OF_A_STATE = 64;
 
+    /** Ends the sample also in the middle of a state whose steps are hard to find. */
+    private static final long MOST_WORK = 20_000_000;
+
     private final Map<State, List<Edge>> steps = new LinkedHashMap<>();
 
     /** The work is counted in places and transitions looked at, summed over edges. */
     public FrozenStates(Task task, long workLimit) {
+        try {
+            sample(task, workLimit);
+        } catch (NoVerdictException overBudget) {
+            // The states so far are a sample too.
+        }
+    }
+
+    private void sample(Task task, long workLimit) {
         Model model = task.model();
-        Interpreter interpreter = new Interpreter(model);
+        Interpreter interpreter = new Interpreter(model).within(new SearchBudget(MOST_WORK));
         SplittableRandom random = new SplittableRandom(0);
         Set<State> visited = new HashSet<>();
         Deque<State> pending = new ArrayDeque<>();

@@ -57,6 +57,8 @@ class InterpreterTest {
         assertThat(interpreter.firstEdges(interpreter.initial(), 2))
                 .map(edge -> ((Move.Fire) edge.move()).transitions().size())
                 .containsExactly(6_001, 6_001);
+        assertThatThrownBy(() -> interpreter.within(new SearchBudget(1_000_000)).firstEdges(interpreter.initial(), 1))
+                .isInstanceOf(NoVerdictException.class);
     }
 
     @Test

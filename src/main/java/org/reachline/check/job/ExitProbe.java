@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -76,8 +77,7 @@ final class ExitProbe {
                 List<Move> steps = new ArrayList<>();
                 List<Move> switches = new ArrayList<>();
                 int configuration = state.configuration();
-                interpreter.forEachEdge(state, edge -> {
-                    budget.spendOnEdge(model.configurations().get(configuration));
+                interpreter.within(budget).forEachEdge(state, edge -> {
                     if (!(edge.move() instanceof Move.Reconfigure(long _, int index))) {
                         steps.add(edge.move());
                     } else if (!groups.leavesGroup(index)) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -40,7 +41,7 @@ final class FindingSearch {
 
     FindingSearch(Model model, Interpreter interpreter, TraceBudget traces) {
         this.model = model;
-        this.interpreter = interpreter;
+        this.interpreter = interpreter.within(budget);
         this.traces = traces;
     }
 
@@ -69,9 +70,8 @@ final class FindingSearch {
             interpreter
                     .violated(state)
                     .forEach(index -> note(new Goal(Goal.Kind.INVARIANT, state.configuration(), index), state));
-            budget.spend(net.invariants().size());
+            budget.spend(net.invariants().size() + net.places().size());
         }
-        budget.spendOnEdge(net);
     }
 
     private void note(Goal goal, State end) {

@@ -1,4 +1,4 @@
-package org.reachline.check.job;
+package org.reachline.interpreter;
 
 import org.reachline.model.Configuration;
 import org.reachline.task.NoVerdictException;
@@ -7,27 +7,27 @@ import org.reachline.task.NoVerdictException;
  * The work that a search with the plain interpreter may still do. It is counted in places and transitions looked at, so
  * that it limits time and memory for nets of any size, and is the same on every machine. Not thread-safe.
  */
-final class SearchBudget {
+public final class SearchBudget {
     /** What an edge costs beside its net's size. */
     private static final int EDGE_WORK = 64;
 
     private long workLeft;
 
-    SearchBudget(long work) {
+    public SearchBudget(long work) {
         workLeft = work;
     }
 
-    long workLeft() {
+    public long workLeft() {
         return workLeft;
     }
 
-    /** Pays for one edge of a net. Throws {@link NoVerdictException} once the work is spent. */
+    /** Pays for one edge of a net, or one try at a step. Throws {@link NoVerdictException} once the work is spent. */
     void spendOnEdge(Configuration net) {
         spend(EDGE_WORK + net.places().size() + net.transitions().size());
     }
 
     /** Throws {@link NoVerdictException} once the work is spent. */
-    void spend(long work) {
+    public void spend(long work) {
         workLeft -= work;
         if (workLeft < 0) {
             throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the search is over");

@@ -80,26 +80,27 @@ public final class Json {
      * bytes are no value of this type.
      */
     public static <T> T read(byte[] json, Class<T> type) {
-        return read(MAPPER.readerFor(type), json);
+        return read(MAPPER.reader(), json, type);
     }
 
     /** Like {@link #read}, for one line that a cluster has written: the entries of its traces are read only when used. */
     public static <T> T readReply(byte[] json, Class<T> type) {
-        return read(MAPPER.readerFor(type).withAttribute(UnreadTrace.SOURCE, json), json);
+        return read(MAPPER.reader().withAttribute(UnreadTrace.SOURCE, json), json, type);
     }
 
     /** Also refuses unknown and repeated fields: in a request, each would be a wish that is not carried out. */
     public static <T> T readStrictly(byte[] json, Class<T> type) {
         return read(
-                MAPPER.readerFor(type)
+                MAPPER.reader()
                         .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                         .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION),
-                json);
+                json,
+                type);
     }
 
-    private static <T> T read(ObjectReader reader, byte[] json) {
+    private static <T> T read(ObjectReader reader, byte[] json, Class<T> type) {
         try {
-            T value = reader.readValue(json);
+            T value = reader.forType(type).readValue(json);
             checkArgument(value != null, "expected a JSON object");
             return value;
         } catch (IOException e) {

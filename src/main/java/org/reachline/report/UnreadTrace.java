@@ -54,7 +54,8 @@ final class UnreadTrace extends AbstractList<Counterexample.Entry> implements Ra
         return size;
     }
 
-    private interface WithUnreadTrace {
+    /** Lends its annotation to {@link Counterexample}. */
+    interface WithUnreadTrace {
         @JsonDeserialize(using = Reader.class)
         List<Counterexample.Entry> trace();
     }

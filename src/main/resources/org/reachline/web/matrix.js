@@ -86,6 +86,7 @@ function others(job, names) {
     "span",
     { className: "others" },
     fresh.length ? findingLinks(job.job, fresh, MOST_LINKS) : "",
+    rest.length ? `${count(rest.length, "other configuration")}:` : "",
     rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict)),
     rest.length > MOST_OTHER_MARKS ? ` and ${number(rest.length - MOST_OTHER_MARKS)} more` : "",
   );

@@ -128,7 +128,10 @@ class LauncherTest {
                             .results())
                     .extracting(Result::status)
                     .containsExactly(Status.INVALID, Status.COMPLETE);
-            String job = onCluster("submit", broken, pusher).expect(2).out().strip();
+            List<String> jobs =
+                    onCluster("submit", broken, pusher).expect(2).out().lines().toList();
+            assertThat(jobs).hasSize(2);
+            String job = jobs.getLast();
 
             String leader = json(onCluster("status", "--json")).get("leader").asText();
             kill(leader);

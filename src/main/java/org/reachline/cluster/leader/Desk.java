@@ -10,6 +10,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.jobs.EndRecord;
@@ -32,12 +33,18 @@ import org.slf4j.LoggerFactory;
 public final class Desk {
     private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
 
+    private static final Duration REBOOT = Duration.ofMinutes(5);
+
     private final Lead lead;
     private final JobLedger ledger;
     private final Catalog.Lead catalog;
 
     private final Scheduler scheduler;
     private final LostNodes lost;
+
+    /** A leader that takes over does not know which nodes were lost before, and may be about to return. */
+    private final long knowsAllNodesAtMillis;
+
     private final Runnable onAdmission;
 
     Desk(Lead lead, Catalog.Lead catalog, Scheduler scheduler, LostNodes lost, Runnable onAdmission) {
@@ -47,6 +54,8 @@ public final class Desk {
 
         this.scheduler = scheduler;
         this.lost = lost;
+        knowsAllNodesAtMillis =
+                lead.environment().nowMillis() + (ledger.newest().findAny().isPresent() ? REBOOT.toMillis() : 0);
         this.onAdmission = onAdmission;
     }
 
@@ -111,9 +120,13 @@ public final class Desk {
     private void requireNodes(int spread) {
         int nodes = spread == 0 ? 0 : scheduler.nodes().size();
         if (spread > nodes) {
-            throw scheduler.settled()
-                    ? new ConflictException("--spread " + spread + " needs that many nodes, and " + nodes + " are up")
-                    : new UnavailableException("the nodes are still joining a new leader");
+            if (!scheduler.settled()) {
+                throw new UnavailableException("the nodes are still joining a new leader");
+            }
+            String cause = "--spread " + spread + " needs that many nodes, and " + nodes + " are up";
+            boolean mayComeBack =
+                    spread <= nodes + lost.list().size() || lead.environment().nowMillis() < knowsAllNodesAtMillis;
+            throw mayComeBack ? new RefusedException(cause) : new ConflictException(cause);
         }
     }
 

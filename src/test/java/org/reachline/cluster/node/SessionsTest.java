@@ -1,12 +1,20 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.leader.Desk;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.task.CheckOptions;
+import org.reachline.testing.Models;
 import org.reachline.transport.Peer;
 
 /** How workers find the leader and stay with it. All times are simulated. */
@@ -115,6 +123,28 @@ class SessionsTest {
         worker.restart();
         cluster.time.pass(10_000);
         assertThat(status(cluster).lost()).isEmpty();
+    }
+
+    @Test
+    void aSpreadIsWorthAnotherTryOnlyIfLostNodesWouldMakeItFit() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.nodes.getLast().crash();
+        cluster.time.pass(10_000);
+        Desk desk = cluster.node(cluster.catalog.leader())
+                .life()
+                .roles
+                .term()
+                .orElseThrow()
+                .leader()
+                .desk();
+
+        assertThatThrownBy(() -> desk.submit(spreadOver(5))).isExactlyInstanceOf(RefusedException.class);
+        assertThatThrownBy(() -> desk.submit(spreadOver(6))).isInstanceOf(ConflictException.class);
+    }
+
+    private static JobSpec spreadOver(int nodes) {
+        CheckOptions options = new CheckOptions(false, CheckOptions.Method.AUTO, nodes, 1_000, false, 5_000);
+        return JobSpec.of(new Submission("key", "ann", "model", Models.sources(Models.PUSHER), options));
     }
 
     private static List<Peer> inSession(Simulation cluster) {

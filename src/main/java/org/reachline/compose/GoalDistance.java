@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -24,33 +25,39 @@ import org.reachline.model.Switch;
  */
 final class GoalDistance {
     static final int UNREACHABLE = Integer.MAX_VALUE;
-    private static final int MAX_TOKENS_APART = 1 << 12;
+
+    /** More tokens on one place count as this many, so that sums stay small. */
+    private static final int MAX_TOKENS = 1 << 14;
+
     private static final int NOT_KEPT = -1;
 
     private final SymbolicTask task;
-    private final List<? extends Level> levels;
-    private final int[] declared;
+    private final Mode goal;
     private final NearestVector markings;
     private final @Nullable Route[] routes;
     private final Map<Long, Integer> known = new HashMap<>();
 
-    /** The fewest switches to the goal, and for each place there the place here that they carry into it. */
-    private record Route(int switches, int[] origins) {}
+    /**
+     * The fewest switches from a configuration to the goal's.
+     *
+     * @param destinations for each place here, the place there that the switches carry it to
+     * @param rest the tokens there on the places that they do not carry
+     */
+    private record Route(int switches, int[] destinations, int[] rest) {}
 
     /** The goal's moments must not be empty. */
     GoalDistance(SymbolicTask task, Mode mode, int goalMoments) {
         this.task = task;
-        levels = mode.layout().levels();
-        declared = State.declared(task.model, mode.index()).marking();
+        goal = mode;
         try (Relations scratch = new Relations(task.forest)) {
             Relation withoutClocks = Relation.IDENTITY;
-            for (Level level : levels.reversed()) {
+            for (Level level : mode.layout().levels().reversed()) {
                 Relation below = withoutClocks;
                 withoutClocks = scratch.of(value -> Arc.to(level.firstWithMarking(value), below));
             }
             markings = new NearestVector(task.forest, task.images.image(goalMoments, withoutClocks));
         }
-        routes = routesTo(mode.index());
+        routes = routes();
     }
 
     int from(Mode mode, int[] state) {
@@ -67,58 +74,72 @@ final class GoalDistance {
         return known.computeIfAbsent(hash, _ -> route.switches() + tokensApart(carried(mode, state, route)));
     }
 
-    private int[] carried(Mode mode, int[] state, Route route) {
-        int[] here = new int[mode.configuration().places().size()];
-        for (int index = 0; index < state.length; index++) {
-            Level level = mode.layout().levels().get(index);
-            int[] tokens = level.state(state[index]).marking();
-            for (int local = 0; local < tokens.length; local++) {
-                here[level.places().get(local)] = tokens[local];
+    private static int[] carried(Mode mode, int[] state, Route route) {
+        int[] there = route.rest().clone();
+        for (int level = 0; level < state.length; level++) {
+            int[] pairs = mode.marked().get(level).at(state[level]);
+            for (int index = 0; index < pairs.length; index += 2) {
+                int place = route.destinations()[pairs[index]];
+                if (place != NOT_KEPT) {
+                    there[place] = pairs[index + 1];
+                }
             }
         }
-        int[] there = declared.clone();
-        for (int place = 0; place < there.length; place++) {
-            if (route.origins()[place] != NOT_KEPT) {
-                there[place] = here[route.origins()[place]];
-            }
-        }
-        task.forest.meter.spend(there.length / 2);
         return there;
     }
 
     private int tokensApart(int[] marking) {
-        return markings.cost((level, value) -> {
-            List<Integer> places = levels.get(level).places();
-            int[] wanted = levels.get(level).state(value).marking();
-            long apart = 0;
-            for (int local = 0; local < wanted.length; local++) {
-                apart += Math.abs(wanted[local] - marking[places.get(local)]);
-            }
-            task.forest.meter.spend(wanted.length / 16);
-            return (int) Math.min(apart, MAX_TOKENS_APART);
-        });
+        task.forest.meter.spend(marking.length / 4);
+        long total = 0;
+        for (int tokens : marking) {
+            total += Math.min(tokens, MAX_TOKENS);
+        }
+        // Every token counts as one too many, and each level corrects that for the places that the goal marks.
+        return Ints.saturatedCast(total
+                + markings.cost((level, value) -> {
+                    int[] pairs = goal.marked().get(level).at(value);
+                    int correction = 0;
+                    for (int index = 0; index < pairs.length; index += 2) {
+                        int tokens = Math.min(marking[pairs[index]], MAX_TOKENS);
+                        correction += Math.abs(Math.min(pairs[index + 1], MAX_TOKENS) - tokens) - tokens;
+                    }
+                    return correction;
+                }));
     }
 
-    private @Nullable Route[] routesTo(int goal) {
+    private @Nullable Route[] routes() {
         @Nullable Route[] found = new Route[task.modes.size()];
-        found[goal] = new Route(0, IntStream.range(0, declared.length).toArray());
-        Deque<Integer> open = new ArrayDeque<>(List.of(goal));
+        int places = goal.configuration().places().size();
+        found[goal.index()] = new Route(0, IntStream.range(0, places).toArray(), new int[places]);
+        Deque<Integer> open = new ArrayDeque<>(List.of(goal.index()));
         while (!open.isEmpty()) {
             int target = open.remove();
-            Route onward = requireNonNull(found[target]);
             for (Switch change : task.model.switches()) {
                 if (change.target() == target && found[change.source()] == null) {
-                    Map<Integer, Integer> sources = new HashMap<>();
-                    change.kept().forEach(kept -> sources.put(kept.target(), kept.source()));
-                    int[] origins = Arrays.stream(onward.origins())
-                            .map(place -> sources.getOrDefault(place, NOT_KEPT))
-                            .toArray();
-                    found[change.source()] = new Route(onward.switches() + 1, origins);
+                    found[change.source()] = through(change, requireNonNull(found[target]));
                     open.add(change.source());
                 }
             }
-            task.forest.meter.spend(declared.length + task.model.switches().size());
+            task.forest.meter.spend(places + task.model.switches().size());
         }
         return found;
+    }
+
+    private Route through(Switch change, Route onward) {
+        int[] destinations =
+                new int[task.modes.get(change.source()).configuration().places().size()];
+        Arrays.fill(destinations, NOT_KEPT);
+        int[] fresh = State.declared(task.model, change.target()).marking();
+        for (Switch.KeptPlace kept : change.kept()) {
+            destinations[kept.source()] = onward.destinations()[kept.target()];
+            fresh[kept.target()] = 0;
+        }
+        int[] rest = onward.rest().clone();
+        for (int place = 0; place < fresh.length; place++) {
+            if (onward.destinations()[place] != NOT_KEPT) {
+                rest[onward.destinations()[place]] = fresh[place];
+            }
+        }
+        return new Route(onward.switches() + 1, destinations, rest);
     }
 }

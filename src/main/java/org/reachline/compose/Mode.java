@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.List;
 import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Saturation;
@@ -13,6 +14,7 @@ import org.reachline.model.Configuration;
  * passed while waiting in them.
  *
  * @param still keeps the moments at which time may pass and changes nothing
+ * @param marked for each level
  */
 record Mode(
         int index,
@@ -22,7 +24,8 @@ record Mode(
         Saturation saturation,
         BackwardSaturation backward,
         Relation still,
-        FormulaFilters filters) {
+        FormulaFilters filters,
+        List<MarkedPlaces> marked) {
     int[] declared() {
         return new int[layout.levels().size()];
     }

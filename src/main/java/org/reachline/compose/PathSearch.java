@@ -15,7 +15,8 @@ import org.reachline.compose.diagram.Successors;
 
 /**
  * A best-first search of a task's graph, state by state. It has one queue for each way to rank states, and takes from
- * them in turn, so that a ranking that leads astray costs only its share. It holds memory until it is closed.
+ * them in turn, so that a ranking that leads astray costs only its share. An expansion is put aside as soon as it gives the best state so far by the first ranking, which spares wide graphs most
+ * of their successors. It holds memory until it is closed.
  */
 final class PathSearch implements AutoCloseable {
     private static final int BYTES_PER_VISIT = 200;
@@ -31,6 +32,8 @@ final class PathSearch implements AutoCloseable {
     private final List<Queue<Ranked>> queues = new ArrayList<>();
     private final long maxBytes;
     private long bytes;
+    private long bestRank = Long.MAX_VALUE;
+    private boolean improved;
 
     private record Ranked(long rank, Visit visit) implements Comparable<Ranked> {
         @Override
@@ -66,9 +69,14 @@ final class PathSearch implements AutoCloseable {
             if (queue.isEmpty() || meter.work() - begun >= work || bytes >= maxBytes) {
                 return;
             }
-            Visit next = queue.remove().visit();
-            if (expanded.add(next)) {
-                expand(next);
+            Ranked next = queue.remove();
+            if (expanded.add(next.visit())) {
+                improved = false;
+                expand(next.visit());
+                if (improved) {
+                    expanded.remove(next.visit());
+                    queue.add(next);
+                }
             }
         }
     }
@@ -91,6 +99,10 @@ final class PathSearch implements AutoCloseable {
             }
             queues.get(queue).add(new Ranked(ranks[queue], visit));
         }
+        if (ranks.length > 0 && ranks[0] < bestRank) {
+            bestRank = ranks[0];
+            improved = true;
+        }
     }
 
     @Override
@@ -106,7 +118,7 @@ final class PathSearch implements AutoCloseable {
                         && successors.any(source.state, passage.guard()).isPresent())
                 .toList();
         int[] moment = source.state;
-        for (long delay = 0; ; delay++) {
+        for (long delay = 0; !improved; delay++) {
             addEdges(source, moment, delay, open);
             int[] later = successors.any(moment, mode.dynamics().tick()).orElse(null);
             if (later == null) {
@@ -121,10 +133,10 @@ final class PathSearch implements AutoCloseable {
     }
 
     private void addEdges(Visit source, int[] moment, long delay, List<Passage> open) {
-        successors.forEach(
-                moment,
-                source.mode.dynamics().step(),
-                next -> reach(new Visit(source.mode, next, source, delay, Visit.NO_SWITCH)));
+        successors.forEach(moment, source.mode.dynamics().step(), next -> {
+            reach(new Visit(source.mode, next, source, delay, Visit.NO_SWITCH));
+            return !improved;
+        });
         for (Passage passage : open) {
             int[] next = passage.carry().orElseThrow().image(moment);
             reach(new Visit(task.modes.get(passage.target()), next, source, delay, passage.index()));

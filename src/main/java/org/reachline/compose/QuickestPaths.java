@@ -9,7 +9,7 @@ import org.reachline.compose.diagram.Meter;
 import org.reachline.task.Witness;
 
 /**
- * Finds the paths that take the least time, on sets. It always succeeds, but can cost many times more than counting did.
+ * Finds the paths that take the least time, on sets. Given the work it always succeeds, but can cost many times more than counting did.
  * Either end may be much the cheaper, so a run forward and an {@link Approach} from the goal get equal work.
  */
 final class QuickestPaths {
@@ -25,11 +25,13 @@ final class QuickestPaths {
         this.reachability = reachability;
     }
 
-    /** The goals must be reachable. */
-    Map<Target, Witness> to(List<Target> targets) {
-        try (Rounds forward = new Rounds(task)) {
-            targets.forEach(target -> race(forward, target, targets));
-        }
+    /** Returns the paths that it finds within this much work. The goals must be reachable. */
+    Map<Target, Witness> to(List<Target> targets, long work) {
+        task.forest.tryWithin(work, () -> {
+            try (Rounds forward = new Rounds(task)) {
+                targets.forEach(target -> race(forward, target, targets));
+            }
+        });
         return found;
     }
 

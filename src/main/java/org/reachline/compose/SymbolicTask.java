@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
@@ -50,7 +51,8 @@ final class SymbolicTask {
                     saturation,
                     new BackwardSaturation(forest, dynamics.stepsByLevel()),
                     relations.unchanging(dynamics.tick(), _ -> true),
-                    new FormulaFilters(layout, relations)));
+                    new FormulaFilters(layout, relations),
+                    layout.levels().stream().map(MarkedPlaces::new).toList()));
         }
         for (Switch change : model.switches()) {
             Optional<Carry> carry = change.target() == Switch.OUTSIDE
@@ -93,8 +95,10 @@ final class SymbolicTask {
         return images.image(passage.carry().orElseThrow().sources(moments, targets), passage.guard());
     }
 
-    /** Returns a root for each configuration. */
+    /** Returns a root for each configuration, or holds none if the function throws. It must not tidy the forest. */
     List<Forest.Root> holdEach(ToIntFunction<Mode> set) {
-        return modes.stream().map(mode -> forest.hold(set.applyAsInt(mode))).toList();
+        return Arrays.stream(modes.stream().mapToInt(set).toArray())
+                .mapToObj(forest::hold)
+                .toList();
     }
 }

@@ -9,8 +9,8 @@ import org.reachline.compose.layout.Grain;
  * @param tidyBytes the size of the diagrams below which none are dropped
  * @param challengeWork when another layout of components is first tried; those of a plain net come sooner
  * @param nearWitnessWork how long the shortest paths to goals are sought before any path will do
- * @param guidedWitnessWork how long a path to one goal is sought state by state before it is sought on sets
+ * @param guidedWitnessWork how long a path to one goal is sought state by state before sets get their first turn
  */
 record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
-    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 200_000_000);
+    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 20_000_000);
 }

@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +16,7 @@ import org.reachline.task.Witness;
 /**
  * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short
  * breadth-first search meets the near goals by the fewest moves. A search that the goal's own markings guide meets
- * nearly all far ones. Both go state by state. Any goal left is sought on sets, by {@link QuickestPaths}.
+ * nearly all far ones. Both go state by state. If that takes long, it takes turns with {@link QuickestPaths} on sets.
  */
 final class WitnessSearch {
     private static final long[] NOT_WORTH_EXPANDING = {};
@@ -25,6 +26,8 @@ final class WitnessSearch {
 
     /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
     private static final long FRESH_START_WORK = 2_000_000;
+
+    private static final int TURN_GROWTH = 4;
 
     private final SymbolicTask task;
     private final Meter meter;
@@ -57,18 +60,15 @@ final class WitnessSearch {
             near.run(tuning.nearWitnessWork(), open::isEmpty);
         }
         for (Target target : targets) {
-            // The search on sets serves all goals at once, so the first goal that needs it ends the guided ones.
-            if (open.containsKey(target) && !guide(target, tuning.guidedWitnessWork())) {
-                break;
+            if (open.containsKey(target)) {
+                seek(target, tuning.guidedWitnessWork());
             }
         }
-        open.values().forEach(Forest.Root::close);
-        found.putAll(new QuickestPaths(task, reachability).to(List.copyOf(open.keySet())));
         return targets.stream().map(found::get).toList();
     }
 
-    /** Returns whether it found a path. If that takes long, it also branches off the paths to other goals. */
-    private boolean guide(Target target, long work) {
+    /** If a path of its own takes long, the search also branches off the paths to other goals. */
+    private void seek(Target target, long work) {
         Forest.Root moments = requireNonNull(open.get(target));
         Mode mode = task.modes.get(target.goal().configuration());
         GoalDistance distance = new GoalDistance(task, mode, moments.get());
@@ -86,10 +86,16 @@ final class WitnessSearch {
                     search.reach(visit);
                 }
             }
-            search.run(work, done);
+            for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
+                search.run(turn, done);
+                if (!done.getAsBoolean()) {
+                    new QuickestPaths(task, reachability)
+                            .to(List.copyOf(open.keySet()), turn / 2)
+                            .forEach(this::settle);
+                }
+            }
         }
         meter.free(Novelty.BYTES);
-        return !open.containsKey(target);
     }
 
     /**
@@ -120,9 +126,12 @@ final class WitnessSearch {
         if (moments == null || !task.forest.contains(moments.get(), moment)) {
             return false;
         }
-        found.put(target, visit.witnessOf(target.goal()));
-        open.remove(target);
-        moments.close();
+        settle(target, visit.witnessOf(target.goal()));
         return true;
+    }
+
+    private void settle(Target target, Witness witness) {
+        found.put(target, witness);
+        requireNonNull(open.remove(target)).close();
     }
 }

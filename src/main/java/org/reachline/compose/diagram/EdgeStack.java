@@ -20,6 +20,10 @@ final class EdgeStack {
         return base;
     }
 
+    void clear() {
+        size = 0;
+    }
+
     /** Writes an edge at {@code top}, and returns where the next one goes. */
     int put(int top, int value, int child) {
         cells[top] = value;

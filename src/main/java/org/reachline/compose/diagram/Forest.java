@@ -2,6 +2,7 @@ package org.reachline.compose.diagram;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -143,6 +144,20 @@ public final class Forest {
             cache.clear();
             liveBytes = nodes.usedBytes();
             nextTidyBytes = liveBytes;
+        }
+    }
+
+    /** Runs an operation, and gives it up after about this much work. No other operation may be under way. */
+    public void tryWithin(long work, Runnable operation) {
+        meter.limitWork(LongMath.saturatedAdd(meter.work(), work));
+        try {
+            operation.run();
+        } catch (Meter.WorkLimitReached _) {
+            unfinished().forEach(NodeBuilder::clear);
+            openBuilders = 0;
+            stack.clear();
+        } finally {
+            meter.limitWork(Long.MAX_VALUE);
         }
     }
 

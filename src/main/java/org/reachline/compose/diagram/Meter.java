@@ -16,8 +16,16 @@ public final class Meter implements AutoCloseable {
     private long nextPoll = WORK_BETWEEN_POLLS;
     private long upkeepSincePoll;
     private boolean inUpkeep;
+    private long workLimit = Long.MAX_VALUE;
     private long usedBytes;
     private long reservedBytes;
+
+    /** Unwinds an operation that was given only so much work. */
+    static final class WorkLimitReached extends RuntimeException {
+        WorkLimitReached() {
+            super(null, null, false, false);
+        }
+    }
 
     /** Memory is reserved from each of the pools; {@code poll} runs about once a millisecond. */
     public Meter(List<MemoryPool> pools, Runnable poll) {
@@ -31,6 +39,9 @@ public final class Meter implements AutoCloseable {
         if (work >= nextPoll) {
             nextPoll = work + WORK_BETWEEN_POLLS;
             poll.run();
+            if (work > workLimit) {
+                throw new WorkLimitReached();
+            }
         }
     }
 
@@ -51,6 +62,11 @@ public final class Meter implements AutoCloseable {
     /** Whether the poll under way comes from {@link #upkeep}, and so must leave the diagrams alone. */
     public boolean inUpkeep() {
         return inUpkeep;
+    }
+
+    /** Makes {@link #spend} throw soon after this reading. */
+    void limitWork(long reading) {
+        workLimit = reading;
     }
 
     public long work() {

@@ -113,6 +113,14 @@ final class NodeBuilder {
         return end;
     }
 
+    /** Forgets all edges and queued values. */
+    void clear() {
+        drainTo(new int[2 * width], 0);
+        Arrays.fill(grown, 0);
+        grownCount = 0;
+        cursor = 0;
+    }
+
     private void grow(int value) {
         int words = value / Long.SIZE * 2 + 1;
         children = forest.meter.resize(children, words * Long.SIZE);

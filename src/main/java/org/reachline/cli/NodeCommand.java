@@ -62,7 +62,8 @@ final class NodeCommand implements Callable<Integer> {
         Peer self = identity.self(cluster);
         System.getProperties().putIfAbsent(LOG_LEVEL, "info");
         String listenHost = identity.listenHost(self, cluster);
-        double retentionDays = retention.daysOr(LedgerLimits.DEFAULT.retention().toDays());
+        double retentionDays =
+                retention.daysOr((double) LedgerLimits.DEFAULT.retention().toDays());
         Duration kept = Duration.ofSeconds(
                 (long) Math.ceil(retentionDays * Duration.ofDays(1).toSeconds()));
         NodeConfig config =

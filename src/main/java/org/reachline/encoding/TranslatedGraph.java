@@ -32,6 +32,11 @@ record TranslatedGraph(StateGraph graph, UnaryOperator<State> translation) imple
     }
 
     @Override
+    public int configurationOf(long firstWord) {
+        return graph.configurationOf(firstWord);
+    }
+
+    @Override
     public Expander newExpander() {
         Expander expander = graph.newExpander();
         return new Expander() {

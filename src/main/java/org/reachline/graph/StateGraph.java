@@ -30,5 +30,8 @@ public interface StateGraph {
     /** Unpacks the state of this index, which starts at {@code states[index * words()]}. */
     State unpack(long[] states, int index);
 
+    /** Returns the configuration of the state with this first word. */
+    int configurationOf(long firstWord);
+
     Expander newExpander();
 }

@@ -31,7 +31,11 @@ public interface Shards extends AutoCloseable {
 
     void absorb(byte[] batch);
 
-    /** Expands some pending states, and returns false if there were none. */
+    /**
+     * Expands some pending states, and returns false if there were none.
+     *
+     * @throws org.reachline.graph.OutgrownException if the encoding is too narrow; nothing more may then be expanded
+     */
     boolean expand();
 
     boolean hasOutgoing();
@@ -42,7 +46,20 @@ public interface Shards extends AutoCloseable {
     /** Gives outgoing states away, at most a few megabytes of them. */
     void drain(Outlet outlet);
 
-    /** Returns batches that hold everything. Nothing is outgoing, and nothing changes until the last has been taken. */
+    /**
+     * Returns the next batch of this owner's log, if it keeps one. The log is part of every later checkpoint, so that a
+     * snapshot need not repeat what it holds.
+     *
+     * @param evenIfSmall whether to end a batch that still has room
+     */
+    default Optional<byte[]> takeLogged(boolean evenIfSmall) {
+        return Optional.empty();
+    }
+
+    /**
+     * Returns batches that hold everything which the log does not. Nothing is outgoing, and nothing changes until the
+     * last has been taken.
+     */
     Iterator<byte[]> snapshot();
 
     /**

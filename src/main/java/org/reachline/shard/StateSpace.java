@@ -1,6 +1,7 @@
 package org.reachline.shard;
 
 import java.util.List;
+import org.reachline.model.State;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
@@ -8,8 +9,28 @@ import org.reachline.task.Task;
 public interface StateSpace {
     Task task();
 
-    /** Returns an owner's tables, with no states. They are used and closed by one thread. */
-    Shards newShards(MemoryPool memory);
+    /**
+     * Chooses how states are written, where that is a guess. One node chooses, and tells the others. Throws {@link
+     * org.reachline.task.NoVerdictException} if it finds the task to be unbounded.
+     */
+    default byte[] chooseEncoding() {
+        return new byte[0];
+    }
+
+    /**
+     * Returns the encoding with which the search starts again, after a successor of {@code source} has outgrown one.
+     * Throws {@link org.reachline.task.NoVerdictException} if a place overflows or the task is found to be unbounded.
+     */
+    default byte[] widen(byte[] encoding, State source) {
+        throw new IllegalStateException("every state fits this encoding");
+    }
+
+    /**
+     * Returns an owner's tables, with no states. They are used and closed by one thread.
+     *
+     * @param seed differs between all the owners that a run ever has
+     */
+    Shards newShards(byte[] encoding, MemoryPool memory, long seed);
 
     /**
      * Chooses how to divide the markings among some owners, so that each has work and most successors stay with the

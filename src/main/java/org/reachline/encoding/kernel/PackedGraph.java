@@ -60,6 +60,11 @@ public final class PackedGraph implements StateGraph {
     }
 
     @Override
+    public int configurationOf(long firstWord) {
+        return packing.frame().configurationOf(firstWord);
+    }
+
+    @Override
     public Expander newExpander() {
         return new BlockExpander(packing, kernels.stream().map(Supplier::get).toList(), provenInvariants);
     }

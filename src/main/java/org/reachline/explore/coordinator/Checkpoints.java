@@ -4,14 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.group.Actor;
@@ -61,12 +64,17 @@ final class Checkpoints {
         return draft != null || committing;
     }
 
+    /** The workers that were to save a checkpoint are gone. */
+    void abandonDraft() {
+        draft = null;
+    }
+
     /** Gives the newest checkpoint that is not known to be damaged, or the empty one. */
     void findNewest(Consumer<Manifest> then) {
-        draft = null;
+        abandonDraft();
         Pointer pointer = usable.peek();
         if (pointer == null) {
-            then.accept(Manifest.EMPTY);
+            then.accept(Manifest.empty(session.space().chooseEncoding()));
             return;
         }
         Runnable tryOlder = () -> {
@@ -104,8 +112,8 @@ final class Checkpoints {
             } else if (note instanceof Note.NotSaved(int number, String cause) && isDraft(number)) {
                 LOG.warn("a checkpoint was not saved: {}", cause);
                 draft = null;
-            } else if (note instanceof Note.Saved(int number, List<StoredFile> files)) {
-                saved(number, files);
+            } else if (note instanceof Note.Saved saved) {
+                add(saved);
             }
         }
     }
@@ -114,13 +122,15 @@ final class Checkpoints {
         return draft != null && draft.number() == number;
     }
 
-    private void saved(int number, List<StoredFile> files) {
+    private void add(Note.Saved saved) {
         Draft current = draft;
-        if (current == null || current.number() != number) {
-            delete(files);
+        if (current == null || current.number() != saved.checkpoint()) {
+            delete(saved.snapshot());
             return;
         }
-        current.parts().add(files);
+        current.parts()
+                .add(Stream.concat(saved.log().stream(), saved.snapshot().stream())
+                        .toList());
         if (current.parts().size() == current.owners().size()) {
             draft = null;
             write(current);
@@ -154,14 +164,16 @@ final class Checkpoints {
                         Pointer old = committed.removeLast();
                         usable.remove(old);
                         session.files().delete(old.file(), old.holders());
-                        delete(filesOf.getOrDefault(old, List.of()));
+                        Set<StoredFile> unused = new LinkedHashSet<>(filesOf.getOrDefault(old, List.of()));
                         filesOf.remove(old);
+                        filesOf.values().forEach(kept -> kept.forEach(unused::remove));
+                        delete(unused);
                     }
                 },
                 this::giveUp);
     }
 
-    private void delete(List<StoredFile> files) {
+    private void delete(Collection<StoredFile> files) {
         files.forEach(file -> session.files().delete(file.name(), file.holders()));
     }
 

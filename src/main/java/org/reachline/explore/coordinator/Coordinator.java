@@ -14,6 +14,7 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
+import org.reachline.model.State;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
@@ -25,7 +26,7 @@ import org.reachline.task.Witness;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost. A {@link SearchController} takes them to the counts. It then dismisses them, and finds the paths
+ * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController} takes them to the counts. It then dismisses them, and finds the paths
  * to what they sighted, also if they ended without a verdict.
  */
 public final class Coordinator extends Actor {
@@ -44,8 +45,8 @@ public final class Coordinator extends Actor {
     private final Handle handle;
     private final long startNanos;
     private boolean proofTried;
-    private boolean filesLost;
     private boolean searching = true;
+    private @Nullable Runnable restart;
     private @Nullable Tracer tracer;
     private @Nullable NoVerdictException noVerdict;
 
@@ -70,6 +71,7 @@ public final class Coordinator extends Actor {
             return;
         }
         ledger.continueFrom(manifest);
+        roster.encodeBy(manifest.encoding());
         int useful = session.space().usefulOwners(manifest.pendingMarkings());
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
@@ -84,7 +86,13 @@ public final class Coordinator extends Actor {
     private void record(Status status) {
         ledger.record(status);
         checkpoints.record(status);
-        filesLost |= !status.notesOf(Note.Lost.class).isEmpty();
+        for (Note note : status.notes()) {
+            if (note instanceof Note.Lost) {
+                restart = () -> checkpoints.findNewest(this::startFrom);
+            } else if (note instanceof Note.Outgrown(State source)) {
+                restart = () -> startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
+            }
+        }
     }
 
     @Override
@@ -106,12 +114,15 @@ public final class Coordinator extends Actor {
             tracer.advance();
             return 0;
         }
-        if (searching && filesLost) {
+        Runnable afterDismissal = restart;
+        if (searching && afterDismissal != null) {
+            restart = null;
+            checkpoints.abandonDraft();
             roster.dismissAll(() -> {
-                filesLost = false;
-                checkpoints.findNewest(this::startFrom);
+                // What the workers noted as they left is of no concern to the new ones.
+                restart = null;
+                afterDismissal.run();
             });
-            filesLost = false;
         } else if (searching && !proofTried && session.nanoTime() - startNanos > PROOF_AFTER_NANOS) {
             proofTried = true;
             Nets nets = new Nets(session.space().task());

@@ -24,7 +24,7 @@ import org.reachline.task.Work;
 final class Ledger {
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
     private final List<List<Tally>> tallies = new ArrayList<>();
-    private Manifest base = Manifest.EMPTY;
+    private Manifest base = Manifest.empty(new byte[0]);
     private Status latest = Status.NONE;
     private long sentBytes;
     private long receivedBytes;
@@ -59,6 +59,10 @@ final class Ledger {
 
     void add(Sighting sighting) {
         sightings.putIfAbsent(sighting.goal(), sighting);
+    }
+
+    byte[] encoding() {
+        return base.encoding();
     }
 
     long sentBytes() {
@@ -109,6 +113,7 @@ final class Ledger {
     Manifest cut(byte[] shardFunction, boolean handedOver) {
         return new Manifest(
                 List.of(),
+                encoding(),
                 shardFunction,
                 latest.totalStates(),
                 latest.pendingMarkings(),

@@ -7,11 +7,13 @@ import org.reachline.shard.Sighting;
 /**
  * A checkpoint: every state that was visited or pending at one consistent cut, and what was found and spent until then.
  *
+ * @param encoding how the states are written
  * @param shardFunction how the markings were divided
  * @param handedOver whether it ended a suspended attempt, so that resuming it follows no failure
  */
 record Manifest(
         List<StoredFile> files,
+        byte[] encoding,
         byte[] shardFunction,
         long states,
         long pendingMarkings,
@@ -20,12 +22,15 @@ record Manifest(
         long networkBytes,
         long busyNanos,
         boolean handedOver) {
-    /** The checkpoint of a run that has done nothing. */
-    static final Manifest EMPTY = new Manifest(List.of(), new byte[0], 0, 0, List.of(), 0, 0, 0, true);
+    /** Returns the checkpoint of a run that has done nothing. */
+    static Manifest empty(byte[] encoding) {
+        return new Manifest(List.of(), encoding, new byte[0], 0, 0, List.of(), 0, 0, 0, true);
+    }
 
     Manifest withFiles(List<StoredFile> stored) {
         return new Manifest(
                 stored,
+                encoding,
                 shardFunction,
                 states,
                 pendingMarkings,

@@ -13,7 +13,7 @@ import org.reachline.transport.Peer;
  * @param holders the nodes that hold the manifest
  */
 record Pointer(int version, String file, List<Peer> holders) {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     /** Reads the entries of a log, and passes over those of another version. */
     static List<Pointer> readAll(List<byte[]> entries) {

@@ -22,10 +22,16 @@ final class Roster {
     private final List<Seat> ready = new ArrayList<>();
     private final List<Seat> joining = new ArrayList<>();
     private int nextNumber;
+    private byte[] encoding = {};
 
     Roster(Session session, Waves waves) {
         this.session = session;
         this.waves = waves;
+    }
+
+    /** Sets the encoding of the workers that will join. There is none at present. */
+    void encodeBy(byte[] chosen) {
+        encoding = chosen;
     }
 
     /** Returns the workers that have joined and not left, oldest first. */
@@ -61,7 +67,7 @@ final class Roster {
             }
         }
         joining.addAll(newcomers);
-        waves.send(newcomers, new Order.Join(session.plan()), _ -> {
+        waves.send(newcomers, new Order.Join(session.plan(), encoding), _ -> {
             joining.removeAll(new HashSet<>(newcomers));
             ready.addAll(newcomers);
             then.run();

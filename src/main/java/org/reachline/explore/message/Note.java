@@ -3,6 +3,7 @@ package org.reachline.explore.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.graph.Tally;
+import org.reachline.model.State;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Sighting;
 
@@ -15,8 +16,16 @@ public sealed interface Note {
     /** A worker's sample, and for how long it was busy with the work that the sample stands for. */
     record Surveyed(int worker, Sample sample, long busyNanos) implements Note {}
 
-    /** All of a worker's part of a checkpoint is durable. */
-    record Saved(int checkpoint, List<StoredFile> files) implements Note {}
+    /** A successor of this state does not fit the encoding. */
+    record Outgrown(State source) implements Note {}
+
+    /**
+     * All of a worker's part of a checkpoint is durable.
+     *
+     * @param log the files that its later checkpoints will have too
+     * @param snapshot the files of this checkpoint alone
+     */
+    record Saved(int checkpoint, List<StoredFile> log, List<StoredFile> snapshot) implements Note {}
 
     /** A worker's part of a checkpoint could not be made durable. */
     record NotSaved(int checkpoint, String cause) implements Note {}

@@ -8,7 +8,7 @@ import org.reachline.shard.ShardMap;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Order {
     /** Creates the worker, which prepares its tables. It owns nothing yet. */
-    record Join(Plan plan) implements Order {}
+    record Join(Plan plan, byte[] encoding) implements Order {}
 
     /**
      * Begins an epoch, at a consistent cut. The worker holds, and hands over the shards that it loses.

@@ -2,6 +2,7 @@ package org.reachline.explore.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -14,6 +15,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.graph.OutgrownException;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
 
@@ -24,6 +26,7 @@ final class Owner implements AutoCloseable {
     private final Seat seat;
     private final BiConsumer<Seat, Message> network;
     private final Shards shards;
+    private final FileSeries log;
     private final List<Note> notes = new ArrayList<>();
 
     /** Bundles of an epoch that this worker has not yet been told of. */
@@ -35,15 +38,18 @@ final class Owner implements AutoCloseable {
     private Order.Phase phase = Order.Phase.HOLD;
     private boolean owning;
     private boolean counted;
+    private boolean outgrown;
     private long unreportedNanos;
     private long unsurveyedNanos;
 
-    Owner(Session session, Actor worker, Seat seat, BiConsumer<Seat, Message> network) {
+    Owner(Session session, Actor worker, Seat seat, byte[] encoding, BiConsumer<Seat, Message> network) {
         this.session = session;
         this.worker = worker;
         this.seat = seat;
         this.network = network;
-        shards = session.space().newShards(session.environment().memory());
+        long seed = HashCommon.mix(session.attempt()) + seat.number();
+        shards = session.space().newShards(encoding, session.environment().memory(), seed);
+        log = new FileSeries(session, worker, "states-" + session.attempt() + "-log-" + seat.number() + "-");
     }
 
     void obey(Order order) {
@@ -102,6 +108,10 @@ final class Owner implements AutoCloseable {
         if (writer != null && writer.holding()) {
             return writer.advance();
         }
+        if (log.congested()) {
+            return false;
+        }
+        shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(0, batch)));
         if (batches.deliver(shards)) {
             return true;
         }
@@ -113,9 +123,19 @@ final class Owner implements AutoCloseable {
         }
         return switch (phase) {
             case HOLD -> false;
-            case EXPAND -> shards.expand();
+            case EXPAND -> !outgrown && expand();
             case COUNT -> !counted && owning && count();
         };
+    }
+
+    private boolean expand() {
+        try {
+            return shards.expand();
+        } catch (OutgrownException e) {
+            notes.add(new Note.Outgrown(e.source()));
+            outgrown = true;
+            return false;
+        }
     }
 
     private boolean count() {
@@ -134,7 +154,8 @@ final class Owner implements AutoCloseable {
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),
                 unsettled ? 1 : 0,
-                shards.pendingMarkings(),
+                // The search must not seem to be over before it has started again.
+                shards.pendingMarkings() + (outgrown ? 1 : 0),
                 shards.states(),
                 shards.memoryBytes(),
                 unreportedNanos,
@@ -174,11 +195,12 @@ final class Owner implements AutoCloseable {
 
     private void save(int checkpoint, List<Seat> owners) {
         if (owning) {
+            shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(0, batch)));
+            String prefix = "states-" + session.attempt() + "-" + checkpoint + "-" + seat.number() + "-";
             writer = new CheckpointWriter(
-                    worker,
-                    session.files(),
                     checkpoint,
-                    "states-" + session.attempt() + "-" + checkpoint + "-" + seat.number() + "-",
+                    log,
+                    new FileSeries(session, worker, prefix),
                     shards.snapshot(),
                     CopyTargets.of(seat.node(), owners, session.plan().spares()),
                     notes::add);
@@ -188,5 +210,6 @@ final class Owner implements AutoCloseable {
     @Override
     public void close() {
         shards.close();
+        log.deleteUnsecured();
     }
 }

@@ -66,8 +66,8 @@ public final class Worker extends Actor {
                 end();
             }
         });
-        if (wave.order() instanceof Order.Join && owner == null) {
-            owner = new Owner(session, this, seat, this::send);
+        if (wave.order() instanceof Order.Join join && owner == null) {
+            owner = new Owner(session, this, seat, join.encoding(), this::send);
         }
         Status status = Status.NONE;
         if (owner != null) {

@@ -27,7 +27,7 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public Shards newShards(MemoryPool memory) {
+    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
         return new ClockSetShards(keys, memory);
     }
 

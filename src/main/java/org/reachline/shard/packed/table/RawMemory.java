@@ -1,4 +1,4 @@
-package org.reachline.explore.table;
+package org.reachline.shard.packed.table;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -1,4 +1,4 @@
-package org.reachline.explore.table;
+package org.reachline.shard.packed.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -18,6 +18,7 @@ import org.reachline.task.MemoryPool;
 final class QuotientTable implements AutoCloseable {
     // At a load of 0.8, a distance of 127 has a probability below 2^-80.
     static final int DISTANCE_BITS = 7;
+    static final long END = -1;
     private static final int SPARE_SLOTS = 1 << DISTANCE_BITS;
     private static final double MAX_LOAD = 0.8;
 
@@ -61,6 +62,10 @@ final class QuotientTable implements AutoCloseable {
 
     boolean hasRoomFor(int keys) {
         return keys <= limit - size;
+    }
+
+    long memoryBytes() {
+        return bytes;
     }
 
     int slotBytes() {
@@ -140,6 +145,60 @@ final class QuotientTable implements AutoCloseable {
         }
         long mask = RawMemory.lowBits((tailBytes - last * Long.BYTES) * Byte.SIZE);
         return (RawMemory.get(address + (long) last * Long.BYTES) & mask) == words[tail + last];
+    }
+
+    /** Says what becomes of a key. The tail is only valid during the call. */
+    @FunctionalInterface
+    interface Filter {
+        boolean removes(long key, long tailAddress);
+    }
+
+    /**
+     * Shows a filter the keys of about {@code count} slots, from one on, and removes those that it names. Keys may be
+     * added between calls, since they only push others further on.
+     *
+     * @return the slot at which to go on, or {@link #END}
+     */
+    long sift(long firstSlot, int count, Filter filter) {
+        long free = firstSlot;
+        for (long slot = firstSlot; slot < slots + SPARE_SLOTS; slot++) {
+            long from = base + slot * slotBytes;
+            long head = headAt(from);
+            long home = slot + 1 - (head >>> remainderBits);
+            if (home >= slot && slot - firstSlot >= count) {
+                return slot;
+            }
+            if (head == 0) {
+                continue;
+            }
+            long target = Math.max(home, free);
+            if (filter.removes(keyOf(home, head), from + headBytes)) {
+                size--;
+                setHead(from, 0);
+                continue;
+            }
+            if (target != slot) {
+                long to = base + target * slotBytes;
+                RawMemory.move(from + headBytes, to + headBytes, tailBytes);
+                setHead(to, head - (slot - target) * oneStep);
+                setHead(from, 0);
+            }
+            free = target + 1;
+        }
+        return END;
+    }
+
+    private void setHead(long address, long head) {
+        RawMemory.set(address, (RawMemory.get(address) & ~headMask) | head);
+    }
+
+    /** Undoes {@link #home} and {@link #headAtHome}, which multiply by a fraction from 1 to 2 and round down. */
+    private long keyOf(long home, long head) {
+        long product = home << remainderBits | (~head & (oneStep - 1));
+        long numerator = slots >>> Long.numberOfTrailingZeros(slots);
+        long denominator = Long.highestOneBit(numerator);
+        long key = product / numerator * denominator + Math.ceilDiv(product % numerator * denominator, numerator);
+        return key << (Long.numberOfLeadingZeros(slots) + 1 - remainderBits);
     }
 
     /** Returns a table of twice the slots with the same keys, and closes this one. */

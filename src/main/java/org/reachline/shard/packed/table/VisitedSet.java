@@ -1,7 +1,10 @@
-package org.reachline.explore.table;
+package org.reachline.shard.packed.table;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.reachline.task.MemoryPool;
 
 /**
@@ -17,28 +20,36 @@ public final class VisitedSet implements AutoCloseable {
     private static final int MIN_KEY_BITS = 24;
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xBF58476D1CE4E5B9L;
+    private static final long FIRST_INVERSE = inverse(FIRST_MULTIPLIER);
+    private static final long SECOND_INVERSE = inverse(SECOND_MULTIPLIER);
 
     private final QuotientTable[] tables = new QuotientTable[TABLES];
     private final Searches searches = new Searches(tables);
     private final int words;
     private final int hintBits;
     private final int keyBits;
+    private final int tailBytes;
+    private final long salt;
+    private final long[] sifted;
     private long size;
+    private int siftedTable = TABLES;
+    private long siftedSlot;
 
-    /** Makes a set with room for about this many states. It grows as needed. */
-    public VisitedSet(Shape shape, MemoryPool memory, long expectedStates) {
+    /**
+     * Makes an empty set. Sets that pass states to each other need different seeds: states leave in the order of their
+     * keys, in which they would all crowd into one end of a smaller table.
+     */
+    public VisitedSet(Shape shape, MemoryPool memory, long seed) {
+        salt = HashCommon.murmurHash3(seed);
+        sifted = new long[shape.words()];
         words = shape.words();
         hintBits = shape.hintBits();
         keyBits = Math.clamp(shape.stateBits(), MIN_KEY_BITS, Long.SIZE - hintBits);
-        int tailBytes = Math.max(0, shape.bytes() - Long.BYTES);
-        int slotBits = Math.clamp(
-                Long.SIZE - 1 - Long.numberOfLeadingZeros(expectedStates / TABLES),
-                FIRST_SLOT_BITS,
-                keyBits - TABLE_BITS);
+        tailBytes = Math.max(0, shape.bytes() - Long.BYTES);
         try {
             for (int table = 0; table < TABLES; table++) {
-                long slots = (long) (TABLES + table) << (slotBits - TABLE_BITS);
-                tables[table] = new QuotientTable(memory, slots, keyBits - TABLE_BITS - slotBits, tailBytes);
+                long slots = (long) (TABLES + table) << (FIRST_SLOT_BITS - TABLE_BITS);
+                tables[table] = new QuotientTable(memory, slots, keyBits - TABLE_BITS - FIRST_SLOT_BITS, tailBytes);
             }
         } catch (RuntimeException e) {
             close();
@@ -48,6 +59,10 @@ public final class VisitedSet implements AutoCloseable {
 
     public long size() {
         return size;
+    }
+
+    public long memoryBytes() {
+        return Arrays.stream(tables).mapToLong(QuotientTable::memoryBytes).sum();
     }
 
     /** Adds the first {@code count} states, moves those that are new to the front, and returns how many they are. */
@@ -63,10 +78,39 @@ public final class VisitedSet implements AutoCloseable {
         return kept;
     }
 
+    /** Begins to pass over all states, in calls of {@link #sift}. */
+    public void startSifting() {
+        siftedTable = 0;
+        siftedSlot = 0;
+    }
+
+    public boolean sifting() {
+        return siftedTable < TABLES;
+    }
+
+    /**
+     * Shows a filter the next states, at most about {@code count}, and removes those for which it is true. States may be
+     * added between calls, and one that stays may be shown twice. The filter's array is used again.
+     */
+    public void sift(int count, Predicate<long[]> removes) {
+        long tableBits = (long) siftedTable << (Long.SIZE - TABLE_BITS);
+        siftedSlot = tables[siftedTable].sift(siftedSlot, count, (key, tailAddress) -> {
+            decode(tableBits | key >>> TABLE_BITS, tailAddress);
+            boolean removed = removes.test(sifted);
+            size -= removed ? 1 : 0;
+            return removed;
+        });
+        if (siftedSlot == QuotientTable.END) {
+            siftedTable++;
+            siftedSlot = 0;
+        }
+    }
+
     private void makeRoom(int block) {
         for (int table = 0; table < TABLES; table++) {
             while (!tables[table].hasRoomFor(block)) {
                 tables[table] = tables[table].doubled();
+                siftedSlot *= table == siftedTable ? 2 : 1;
             }
         }
     }
@@ -99,16 +143,39 @@ public final class VisitedSet implements AutoCloseable {
 
     /** For each tail, a bijection from the first word's identity to the top {@code keyBits} bits of a long. */
     private long keyOf(long[] states, int offset) {
-        long tail = 0;
-        for (int word = 1; word < words; word++) {
-            tail = (tail ^ states[offset + word]) * SECOND_MULTIPLIER;
-            tail = (tail ^ tail >>> 32) * FIRST_MULTIPLIER;
-        }
         long used = -1L << (Long.SIZE - keyBits);
-        long key = (states[offset] >>> hintBits << (Long.SIZE - keyBits) ^ tail) & used;
+        long key = (states[offset] >>> hintBits << (Long.SIZE - keyBits) ^ hashOfTail(states, offset)) & used;
         key = ((key ^ key >>> (keyBits / 2)) & used) * FIRST_MULTIPLIER;
         key = ((key ^ key >>> (keyBits / 2)) & used) * SECOND_MULTIPLIER;
         return ((key ^ key >>> (keyBits / 2)) & used) * FIRST_MULTIPLIER;
+    }
+
+    private long hashOfTail(long[] states, int offset) {
+        long hash = salt;
+        for (int word = 1; word < words; word++) {
+            hash = (hash ^ states[offset + word]) * SECOND_MULTIPLIER;
+            hash = (hash ^ hash >>> 32) * FIRST_MULTIPLIER;
+        }
+        return hash;
+    }
+
+    /** Undoes {@link #keyOf}. */
+    private void decode(long key, long tailAddress) {
+        for (int done = 0; done < tailBytes; done += Long.BYTES) {
+            long mask = RawMemory.lowBits(Math.min(Long.BYTES, tailBytes - done) * Byte.SIZE);
+            sifted[1 + done / Long.BYTES] = RawMemory.get(tailAddress + done) & mask;
+        }
+        long mixed = unfold(unfold(unfold(key * FIRST_INVERSE) * SECOND_INVERSE) * FIRST_INVERSE);
+        sifted[0] = (mixed ^ hashOfTail(sifted, 0)) >>> (Long.SIZE - keyBits) << hintBits;
+    }
+
+    private long unfold(long key) {
+        int half = keyBits / 2;
+        return (key ^ key >>> half ^ key >>> half >>> half) & -1L << (Long.SIZE - keyBits);
+    }
+
+    private static long inverse(long odd) {
+        return BigInteger.valueOf(odd).modInverse(BigInteger.TWO.pow(Long.SIZE)).longValue();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package org.reachline.explore.table;
+package org.reachline.shard.packed.table;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

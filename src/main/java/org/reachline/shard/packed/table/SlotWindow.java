@@ -1,4 +1,4 @@
-package org.reachline.explore.table;
+package org.reachline.shard.packed.table;
 
 /**
  * Moves on as many of a {@link QuotientTable}'s slots as one long holds in one go, where slots have no tails. A loop

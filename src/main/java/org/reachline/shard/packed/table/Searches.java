@@ -1,4 +1,4 @@
-package org.reachline.explore.table;
+package org.reachline.shard.packed.table;
 
 /**
  * The searches for a block of keys, which advance together: each loop does one small thing for all of them, so that

@@ -1,0 +1,71 @@
+package org.reachline.shard.packed;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.encoding.PackedGraphs;
+import org.reachline.graph.StateGraph;
+import org.reachline.graph.StateGraphs;
+import org.reachline.model.State;
+import org.reachline.shard.Division;
+import org.reachline.shard.Sample;
+import org.reachline.shard.Shards;
+import org.reachline.shard.StateSpace;
+import org.reachline.store.Store;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+
+/** The states of a task without clocks, as packed words in hash tables. Thread-safe. */
+public final class PackedSpace implements StateSpace {
+    /** With fewer, an owner's batches are too small to pay for their messages. */
+    private static final int PENDING_STATES_PER_OWNER = 1024;
+
+    private final Task task;
+    private final StateGraphs graphs;
+    private byte[] openEncoding = {};
+    private @Nullable StateGraph open;
+
+    public PackedSpace(Task task) {
+        this.task = task;
+        graphs = new PackedGraphs(task, Store.NONE);
+    }
+
+    @Override
+    public Task task() {
+        return task;
+    }
+
+    @Override
+    public byte[] chooseEncoding() {
+        return graphs.chooseEncoding();
+    }
+
+    @Override
+    public byte[] widen(byte[] encoding, State source) {
+        return graphs.widen(encoding, source);
+    }
+
+    @Override
+    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
+        return new PackedShards(task, graphOf(encoding), memory, seed);
+    }
+
+    /** The first owner builds the tables, and the others wait for them. */
+    private synchronized StateGraph graphOf(byte[] encoding) {
+        if (open == null || !Arrays.equals(openEncoding, encoding)) {
+            open = graphs.open(encoding);
+            openEncoding = encoding;
+        }
+        return open;
+    }
+
+    @Override
+    public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
+        return new BitSelection(samples).divide(owners, currentFunction);
+    }
+
+    @Override
+    public int usefulOwners(long pendingMarkings) {
+        return Math.clamp(pendingMarkings / PENDING_STATES_PER_OWNER, 1, Integer.MAX_VALUE);
+    }
+}

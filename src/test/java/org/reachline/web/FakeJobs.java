@@ -67,7 +67,7 @@ final class FakeJobs implements JobService {
         List<JobSummary> page = new ArrayList<>();
         for (int index = 0; index < ids.size(); index++) {
             JobSummary job = summary(ids.get(index));
-            long sequence = ids.size() - index;
+            long sequence = (long) ids.size() - index;
             if (query.admits(job.owner(), job.submittedMillis(), sequence) && query.admits(job.status())) {
                 if (page.size() == Math.min(query.limit(), PAGE_JOBS)) {
                     return CompletableFuture.completedFuture(new JobPage(page, sequence + 1));

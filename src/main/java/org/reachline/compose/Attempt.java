@@ -24,7 +24,7 @@ final class Attempt {
     private final Workshop workshop;
     private final Meter meter;
     private @Nullable Reachability searching;
-    private long workBeforeSearch;
+    private boolean searched;
     private long statesKnown;
     private long nextEstimate;
 
@@ -37,14 +37,13 @@ final class Attempt {
         });
     }
 
-    /** Returns the work since the search for reachable moments began. */
-    long searchWork() {
-        return meter.work() - workBeforeSearch;
+    long work() {
+        return meter.work();
     }
 
-    /** Returns a number of moments that the task has at least, worked out now. Call it only while {@link #searching}. */
+    /** Returns a number of moments that the task has at least, worked out now. */
     BigInteger statesFound() {
-        return requireNonNull(searching).known();
+        return searching == null ? BigInteger.ZERO : searching.known();
     }
 
     long statesKnown() {
@@ -56,6 +55,11 @@ final class Attempt {
         return searching != null && !meter.inUpkeep();
     }
 
+    /** Whether it has found all reachable moments. */
+    boolean searched() {
+        return searched;
+    }
+
     /** Returns an outcome whose work holds only the explored states. */
     Outcome run(Task task, Function<Meter, List<LevelLayout>> layOut) {
         Tuning tuning = workshop.tuning();
@@ -63,10 +67,10 @@ final class Attempt {
             List<LevelLayout> layouts = layOut.apply(meter);
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
             Reachability reachability = new Reachability(symbolic);
-            workBeforeSearch = meter.work();
             searching = reachability;
             reachability.run();
             searching = null;
+            searched = true;
             estimate(reachability);
             List<Share> shares = symbolic.modes.stream()
                     .map(mode -> Census.of(symbolic, mode, reachability))

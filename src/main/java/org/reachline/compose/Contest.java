@@ -84,7 +84,7 @@ final class Contest {
 
     private void pollFavourite(Attempt attempt) {
         report(attempt);
-        long work = attempt.searchWork();
+        long work = attempt.work();
         if (!attempt.searching() || work < nextChallenge / (layouts.byPlaces() ? PLACES_EARLIER : 1)) {
             return;
         }
@@ -114,7 +114,8 @@ final class Contest {
         standings.record(trial.layout(), trial.work(), BigInteger.ZERO);
         Attempt challenger = new Attempt(workshop, attempt -> {
             report(attempt);
-            if (attempt.searching() && attempt.searchWork() > trial.work()) {
+            // In a poor order, even the relations of a net can cost more than the whole task does in a good one.
+            if ((attempt.searching() || (layouts.byPlaces() && !attempt.searched())) && attempt.work() > trial.work()) {
                 standings.record(trial.layout(), trial.work(), attempt.statesFound());
                 throw new Dismissed();
             }

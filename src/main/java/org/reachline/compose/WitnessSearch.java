@@ -11,12 +11,14 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.task.Witness;
 
 /**
  * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short
  * breadth-first search meets the near goals by the fewest moves. A search that the goal's own markings guide meets
  * nearly all far ones. Both go state by state. If that takes long, it takes turns with {@link QuickestPaths} on sets.
+ * In a plain net, {@link RandomWalks} come before the guided search.
  */
 final class WitnessSearch {
     private static final long[] NOT_WORTH_EXPANDING = {};
@@ -28,6 +30,7 @@ final class WitnessSearch {
     private static final long FRESH_START_WORK = 2_000_000;
 
     private static final int TURN_GROWTH = 4;
+    private static final int WALKS_FACTOR = 20;
 
     private final SymbolicTask task;
     private final Meter meter;
@@ -58,6 +61,10 @@ final class WitnessSearch {
     List<Witness> find(Tuning tuning) {
         try (PathSearch near = new PathSearch(task, visit -> new long[] {visit.moves}, this::noteAll)) {
             near.run(tuning.nearWitnessWork(), open::isEmpty);
+        }
+        if (task.modes.getFirst().layout() instanceof LevelLayout.OfPlaces) {
+            new RandomWalks(task.modes.getFirst(), meter)
+                    .run(WALKS_FACTOR * tuning.nearWitnessWork(), visit -> noteAll(visit, visit.state), open::isEmpty);
         }
         for (Target target : targets) {
             if (open.containsKey(target)) {

@@ -63,6 +63,17 @@ class ComposerTest {
     }
 
     @Test
+    void findsTheFarDeadlockOfAWideNet() {
+        String voters = IntStream.range(0, 100)
+                .mapToObj(("place open%1$d = 1, yes%1$d, no%1$d transition agree%1$d : open%1$d -> yes%1$d"
+                        + " transition refuse%1$d : open%1$d -> no%1$d\n")::formatted)
+                .collect(Collectors.joining());
+        Model model = Models.parse("module Net { " + voters + "} configuration C { instance net : Net }");
+        Outcome outcome = composer.compose(Task.of(model), _ -> {}).outcome();
+        assertThat(outcome.witnesses()).singleElement().matches(witness -> PlainExplorer.confirms(model, witness));
+    }
+
+    @Test
     void findsAFarDeadlockAmongMoreStatesThanCouldBeExplored() {
         Model model = Models.parse(Lines.wearing(8, 15, 2));
         Outcome outcome = composer.compose(Task.of(model), _ -> {}).outcome();

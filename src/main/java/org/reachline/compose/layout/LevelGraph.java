@@ -82,11 +82,6 @@ final class LevelGraph {
         return NarrowCuts.improve(graph, levels.stream().map(Ints::toArray).toArray(int[][]::new), effects, bySpan());
     }
 
-    /** Returns the levels that all transitions together pass through, each of which takes a relation. */
-    long span(int[] order) {
-        return ranges(order).mapToLong(range -> range.getMax() - range.getMin()).sum();
-    }
-
     /** Returns the places of each level from the top down, that way up in which transitions start lower. */
     List<List<Integer>> arrange(int[] order) {
         long lean = ranges(order)

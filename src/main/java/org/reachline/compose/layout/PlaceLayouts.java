@@ -21,8 +21,6 @@ import org.reachline.space.SpaceLimitException;
 final class PlaceLayouts {
     /** The concurrency of places takes a bit for each pair. */
     private static final int MAX_PLACES = 20_000;
-    /** An order that spans more levels than this, and three times as many as the first, is too costly even to try. */
-    private static final long MAX_SPAN = 300_000;
 
     private static final List<Heuristic> HEURISTICS = List.of(
             new Heuristic(true, LevelGraph::bySpan),
@@ -37,7 +35,6 @@ final class PlaceLayouts {
     private final List<PlaceTransition> transitions;
     private final List<List<Integer>> singlePlaces;
     private final LevelGraph ofUnits;
-    private final long maxSpan;
     private final List<List<List<Integer>>> orders = new ArrayList<>();
     private int heuristicsUsed;
 
@@ -64,9 +61,7 @@ final class PlaceLayouts {
         if (ofUnits.size() > LevelLayout.MAX_LEVELS) {
             throw new SpaceLimitException("the net's places need more than " + LevelLayout.MAX_LEVELS + " levels");
         }
-        int[] first = HEURISTICS.get(heuristicsUsed++).order().apply(ofUnits);
-        orders.add(ofUnits.arrange(first));
-        maxSpan = Math.max(MAX_SPAN, 3 * ofUnits.span(first));
+        orders.add(ofUnits.arrange(HEURISTICS.get(heuristicsUsed++).order().apply(ofUnits)));
     }
 
     /** Whether a model is one configuration with places, and without time, events or concurrent firing. */
@@ -100,7 +95,7 @@ final class PlaceLayouts {
         if (graph.size() <= LevelLayout.MAX_LEVELS && graph.isSparse()) {
             int[] order = heuristic.order().apply(graph);
             List<List<Integer>> arranged = graph.arrange(order);
-            if (graph.span(order) <= maxSpan && !orders.contains(arranged) && !orders.contains(arranged.reversed())) {
+            if (!orders.contains(arranged) && !orders.contains(arranged.reversed())) {
                 orders.add(arranged);
             }
         }

@@ -47,9 +47,9 @@ final class SearchOrder {
 
     /** A marking with this key has come to have pending states. */
     void add(int marking, IntArrayList itsKey) {
-        if (expansions.size() <= markings.tag(marking)) {
+        while (expansions.size() <= markings.tag(marking)) {
             memory.take(BYTES_PER_ENTRY);
-            expansions.size(markings.tag(marking) + 1);
+            expansions.add(0);
         }
         enqueue(byExpansions, expansions.getInt(markings.tag(marking)), marking);
         if (guide != null) {

@@ -21,6 +21,7 @@ class ArchitectureTest {
             "ordering",
             "model",
             "task",
+            "schedule",
             "graph",
             "transport",
             "store",

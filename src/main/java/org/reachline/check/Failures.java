@@ -24,8 +24,15 @@ public final class Failures {
     }
 
     public static boolean isOutOfMemory(Throwable failure) {
-        return cause(failure) instanceof NoVerdictException noVerdict
-                && noVerdict.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
+        return hasReason(failure, NoVerdictException.Reason.OUT_OF_MEMORY);
+    }
+
+    public static boolean isCancellation(Throwable failure) {
+        return hasReason(failure, NoVerdictException.Reason.CANCELLED);
+    }
+
+    private static boolean hasReason(Throwable failure, NoVerdictException.Reason reason) {
+        return cause(failure) instanceof NoVerdictException noVerdict && noVerdict.reason() == reason;
     }
 
     /** Returns what was found before the failure. */

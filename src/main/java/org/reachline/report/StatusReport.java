@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
+import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 
 /** A cluster's nodes, queue and newest jobs, for a person. */
@@ -79,10 +80,14 @@ public final class StatusReport {
                     job.model(),
                     job.owner(),
                     DATE.format(Instant.ofEpochMilli(job.submittedMillis())),
-                    job.status().word() + verdict(job),
+                    job.status().word() + phase(job.progress()) + verdict(job),
                     Words.number(states));
         }
         return table.lines();
+    }
+
+    private static String phase(Progress progress) {
+        return progress.cpuMillis() > 0 ? ", " + progress.phase().word() : "";
     }
 
     private static String verdict(JobSummary job) {

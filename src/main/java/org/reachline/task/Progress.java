@@ -1,5 +1,8 @@
 package org.reachline.task;
 
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
 /**
  * How far a run has come, and what it could use.
  *
@@ -18,20 +21,25 @@ public record Progress(long states, long frontier, Phase phase, long cpuMillis, 
         RESTORING,
         SEARCHING,
         COUNTING,
-        TRACING
+        TRACING;
+
+        @JsonValue
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /** Returns the progress of a search of which only the states are known. */
     public static Progress ofStates(long states, long frontier) {
-        return new Progress(states, frontier, Phase.SEARCHING, 0, 1, 0);
+        return new Progress(states, frontier, states > 0 ? Phase.SEARCHING : Phase.PREPARING, 0, 1, 0);
     }
 
-    /** Returns the progress of two runs together, in the phase of the one that has taken more processor time. */
+    /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
     public Progress plus(Progress other) {
         return new Progress(
                 states + other.states,
                 frontier + other.frontier,
-                cpuMillis > other.cpuMillis || other.equals(NONE) ? phase : other.phase,
+                other.cpuMillis > cpuMillis ? other.phase : phase,
                 cpuMillis + other.cpuMillis,
                 Math.max(usefulCores, other.usefulCores),
                 memoryBytes + other.memoryBytes);

@@ -30,7 +30,7 @@ public final class Handlers {
     }
 
     /** Hands over a one-way message, or drops it if nobody listens. */
-    public void deliver(Topic topic, byte[] payload, Consumer<byte[]> wayBack) {
+    public void deliver(Topic topic, byte[] payload, WayBack wayBack) {
         try {
             listeners.getOrDefault(topic, (_, _) -> {}).hear(payload, wayBack);
         } catch (RuntimeException e) {

@@ -110,8 +110,16 @@ final class Lane {
 
     private void deliver(Link link, Frame message) {
         Topic topic = message.topic();
-        handlers.deliver(topic, message.payload(), answer -> {
-            var _ = submit(topic, answer, sent -> link.send(Frame.message(topic, answer), sent));
+        handlers.deliver(topic, message.payload(), new WayBack() {
+            @Override
+            public void accept(byte[] answer) {
+                var _ = submit(topic, answer, sent -> link.send(Frame.message(topic, answer), sent));
+            }
+
+            @Override
+            public boolean closed() {
+                return link.isClosed();
+            }
         });
     }
 

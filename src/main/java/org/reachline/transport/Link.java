@@ -39,7 +39,7 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
     private final FrameQueue queue = new FrameQueue();
     private @Nullable Channel channel;
     private boolean proven;
-    private boolean closed;
+    private volatile boolean closed;
     private boolean turnScheduled;
 
     /** Tells that bytes have arrived from the proven other end. */

@@ -82,14 +82,9 @@ final class JobDriver implements Job {
 
     @Override
     public Progress progress() {
-        long states = work.exploredStates();
-        long frontier = 0;
-        for (TaskRun run : underWay.values()) {
-            Progress progress = run.progress();
-            states += progress.states();
-            frontier += progress.frontier();
-        }
-        return Progress.ofStates(states, frontier);
+        return underWay.values().stream()
+                .map(TaskRun::progress)
+                .reduce(Progress.ofStates(work.exploredStates(), 0), Progress::plus);
     }
 
     @Override

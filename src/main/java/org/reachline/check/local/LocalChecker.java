@@ -1,5 +1,7 @@
 package org.reachline.check.local;
 
+import org.reachline.task.Share;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.check.Job;
 import org.reachline.check.TaskRun;
@@ -15,9 +18,11 @@ import org.reachline.check.TaskRunner;
 import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
+import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
+import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.diagnostic.ModelException;
@@ -46,6 +51,18 @@ public final class LocalChecker implements AutoCloseable {
     private final Set<LocalJob> open = new HashSet<>();
     private int submitted;
 
+    private record OnExplorer(LocalExplorer explorer) implements LocalEngine {
+        @Override
+        public Exploration start(byte[] task, CheckOptions options, int threads) {
+            return explorer.start(task, options, threads);
+        }
+
+        @Override
+        public void discard(byte[] task) {
+            explorer.discard(task);
+        }
+    }
+
     /** Keeps reusable results and spaces, and checkpoints, under {@code data}. */
     public LocalChecker(Path data, int threads, long memoryBytes) {
         this(data, new FolderStore(data.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES), threads, memoryBytes);
@@ -55,8 +72,15 @@ public final class LocalChecker implements AutoCloseable {
         MemoryPool memory = new MemoryPool(memoryBytes);
         planner = new Planner(store, memory, Savings.forCommand(threads));
         explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces());
-        runner = new LocalRunner(planner, explorer::start, threads, this::hasSeveralJobs);
-        sharedRuns = new SharedRuns(runner);
+        runner = new LocalRunner(
+                planner::start,
+                new OnExplorer(explorer),
+                threads,
+                memoryBytes,
+                this::hasSeveralJobs,
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        sharedRuns =
+                new SharedRuns((task, options) -> runner.start(task, options, Estimates.of(planner, task, options)));
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new DriverThreads(Math.min(threads, MOST_DRIVER_THREADS));
     }

@@ -3,8 +3,11 @@ package org.reachline.check.local;
 import org.reachline.explore.Exploration;
 import org.reachline.task.CheckOptions;
 
-/** Explores a task on some of this machine's threads, from its last checkpoint if it has one. */
-@FunctionalInterface
+/** Explores tasks on this machine's threads. */
 interface LocalEngine {
+    /** Starts from the task's last checkpoint, if it has one. */
     Exploration start(byte[] task, CheckOptions options, int threads);
+
+    /** Deletes the checkpoints of a task that was suspended and will not be resumed. */
+    void discard(byte[] task);
 }

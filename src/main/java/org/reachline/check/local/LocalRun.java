@@ -1,81 +1,65 @@
 package org.reachline.check.local;
 
-import com.google.common.base.Stopwatch;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.TaskRun;
+import org.reachline.schedule.Demand;
+import org.reachline.schedule.RunHistory;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
+import org.reachline.task.Work;
 
 /**
- * A task in the hands of a {@link LocalRunner}, whose thread alone reads and writes its fields unless they are
- * volatile.
+ * A task in the hands of a {@link LocalRunner}, whose thread alone reads and writes its fields unless they are volatile.
  */
 final class LocalRun implements TaskRun {
     /** A failure for want of memory may take this long to arrive, and its cause may have ended meanwhile. */
-    private static final Duration FAILURE_DELAY = Duration.ofSeconds(5);
+    private static final long FAILURE_DELAY_MILLIS = 5_000;
 
     final byte[] task;
     final CheckOptions options;
+    final RunHistory history;
     boolean confirmed;
 
-    /** It was stopped while speculative, and starts again only once it is confirmed. */
-    boolean parked;
-
     /** It ran out of memory beside others, and starts again only when it has the machine to itself. */
-    volatile boolean solitary;
+    boolean solitary;
 
-    /** Its present attempt has been told to stop, and it will be queued again. */
-    boolean yielding;
+    /** An attempt at it was suspended, and may have left a checkpoint. */
+    boolean suspended;
 
-    /** How often it was suspended to let others run. */
-    int turnsUsed;
-
-    volatile @Nullable TaskRun attempt;
-    volatile @Nullable ElasticExploration exploration;
+    volatile @Nullable LocalAttempt attempt;
 
     private final LocalRunner runner;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-    private final Stopwatch sinceNeighbour = Stopwatch.createUnstarted();
+    private long crowdedUntilMillis = Long.MIN_VALUE;
 
-    LocalRun(LocalRunner runner, byte[] task, CheckOptions options) {
+    LocalRun(LocalRunner runner, byte[] task, CheckOptions options, RunHistory history) {
         this.runner = runner;
         this.task = task;
         this.options = options;
+        this.history = history;
     }
 
-    int threads() {
-        ElasticExploration started = exploration;
-        return started == null ? 1 : started.threads();
+    /** A needed run that is {@code alone} starts on all threads, which saves it a move. */
+    Demand demand(boolean alone, int threads, long nowMillis) {
+        boolean takesAll = solitary || (alone && confirmed && attempt == null);
+        return history.demand("", confirmed, takesAll ? threads : 1, threads, nowMillis);
     }
 
-    /** Returns how long it has explored on its present number of threads. */
-    Duration exploredFor() {
-        ElasticExploration started = exploration;
-        return started == null || started.outcome().isDone() ? Duration.ZERO : started.settledFor();
+    void neighbourEnded(long nowMillis) {
+        crowdedUntilMillis = nowMillis + FAILURE_DELAY_MILLIS;
     }
 
-    void neighbourEnded() {
-        sinceNeighbour.reset().start();
+    boolean hadNeighbourJustNow(long nowMillis) {
+        return nowMillis < crowdedUntilMillis;
     }
 
-    boolean hadNeighbourJustNow() {
-        return sinceNeighbour.isRunning() && sinceNeighbour.elapsed().compareTo(FAILURE_DELAY) < 0;
-    }
-
-    /** Stops its attempt, so that it is queued again. */
-    void preempt() {
-        yielding = true;
-        stopAttempt();
-    }
-
-    void stopAttempt() {
-        TaskRun started = attempt;
-        if (started != null) {
-            started.cancel();
-        }
+    /** The states that it resumed from its own checkpoint were explored by this run, not saved from a failure. */
+    void complete(Answer found) {
+        Work work = found.outcome().work();
+        long own = suspended ? work.resumedStates() : 0;
+        answer.complete(found.withWork(work.plus(new Work(own, 0, 0, 0, -own, 0))));
     }
 
     @Override
@@ -85,7 +69,7 @@ final class LocalRun implements TaskRun {
 
     @Override
     public Progress progress() {
-        TaskRun started = attempt;
+        LocalAttempt started = attempt;
         return started == null ? Progress.NONE : started.progress();
     }
 

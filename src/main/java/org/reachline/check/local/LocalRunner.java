@@ -1,98 +1,93 @@
 package org.reachline.check.local;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
-import org.reachline.check.Answer;
+import java.util.function.LongSupplier;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
-import org.reachline.check.TaskRunner;
-import org.reachline.check.plan.Planner;
+import org.reachline.check.TaskStarter;
 import org.reachline.concurrent.SchedulingThread;
-import org.reachline.explore.node.LocalExplorer;
+import org.reachline.schedule.Allocator;
+import org.reachline.schedule.Capacity;
+import org.reachline.schedule.Demand;
+import org.reachline.schedule.Estimate;
+import org.reachline.schedule.RunHistory;
 import org.reachline.task.CheckOptions;
 
 /**
- * Shares this machine's threads and memory among tasks. Thread-safe: all its decisions are made on one thread.
+ * Runs tasks on this machine's threads, as the {@link Allocator} shares them. Thread-safe: all its decisions are made on
+ * one thread.
  *
- * <p>Tasks run side by side, one thread each, until {@link ThreadShares} or {@link Turns} says otherwise. Speculative
- * tasks use only idle threads. A task that runs out of memory beside others is run again alone.
+ * <p>A task that runs out of memory beside others is run again alone, once no other is needed.
  */
-final class LocalRunner implements TaskRunner, AutoCloseable {
+final class LocalRunner implements AutoCloseable {
     private static final long TICK_MILLIS = 50;
+    private static final long MOVE_MILLIS = 100;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Planner planner;
+    private final TaskStarter planner;
     private final LocalEngine engine;
-    private final int threads;
+    private final Capacity capacity;
     private final BooleanSupplier moreJobsComing;
+    private final LongSupplier clockMillis;
     private final ScheduledThreadPoolExecutor decisions = new SchedulingThread("local-runner");
 
-    private final WaitingRuns waiting = new WaitingRuns();
-    private final RunningRuns running = new RunningRuns();
-    /** The runs that were under way when another ran out of memory, and so may have been its victims too. */
-    private final Set<LocalRun> crowded = new HashSet<>();
+    /** The runs that are waiting or running, oldest first. */
+    private final Set<LocalRun> runs = new LinkedHashSet<>();
 
-    private volatile boolean oneTaskLeft;
+    private final Map<LocalRun, LocalAttempt> running = new LinkedHashMap<>();
+    private final Set<CompletableFuture<Void>> clearing = new HashSet<>();
+    private boolean sharingQueued;
 
-    LocalRunner(Planner planner, LocalEngine engine, int threads, BooleanSupplier moreJobsComing) {
+    LocalRunner(
+            TaskStarter planner,
+            LocalEngine engine,
+            int threads,
+            long memoryBytes,
+            BooleanSupplier moreJobsComing,
+            LongSupplier clockMillis) {
         this.planner = planner;
         this.engine = engine;
-        this.threads = threads;
         this.moreJobsComing = moreJobsComing;
+        this.clockMillis = clockMillis;
+        capacity = new Capacity(threads, Math.max(1, memoryBytes / threads), MOVE_MILLIS);
         decisions.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
-        Turns turns = new Turns(threads, running, waiting);
-        ThreadShares shares = new ThreadShares(threads, running, waiting);
-        Runnable tick = () -> {
-            turns.advance();
-            admit();
-            shares.adjust();
-        };
-        var _ = decisions.scheduleWithFixedDelay(tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = decisions.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    @Override
-    public TaskRun start(byte[] task, CheckOptions options) {
-        LocalRun run = new LocalRun(this, task, options);
-        decide(() -> waiting.add(run));
+    /** Starts on a task, which is speculative until it is confirmed. */
+    TaskRun start(byte[] task, CheckOptions options, Estimate estimate) {
+        RunHistory history = new RunHistory(estimate, clockMillis.getAsLong());
+        LocalRun run = new LocalRun(this, task, options, history);
+        decide(() -> runs.add(run));
         return run;
     }
 
     void confirm(LocalRun run) {
-        decide(() -> {
-            boolean idle = waiting.speculative.remove(run) || (run.parked && !running.all.contains(run));
-            run.confirmed = true;
-            run.parked = false;
-            if (idle) {
-                waiting.add(run);
-            }
-        });
+        decide(() -> run.confirmed = true);
     }
 
     void cancel(LocalRun run) {
         run.answer().completeExceptionally(Failures.cancelled());
-        decide(() -> {
-            waiting.remove(run);
-            run.stopAttempt();
-        });
+        decide(() -> Optional.ofNullable(run.attempt).ifPresentOrElse(LocalAttempt::cancel, () -> forget(run)));
     }
 
-    /** Waits briefly for cancelled runs to clear away their files. */
+    /** Waits briefly for the runs that have ended or were cancelled to clear away their files. */
     @Override
     public void close() {
-        CompletableFuture.supplyAsync(
-                        () -> running.all.stream()
-                                .map(run -> requireNonNull(run.attempt).answer())
-                                .toArray(CompletableFuture<?>[]::new),
-                        decisions)
+        CompletableFuture.supplyAsync(() -> clearing.toArray(CompletableFuture<?>[]::new), decisions)
                 .thenCompose(CompletableFuture::allOf)
                 .orTimeout(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> null)
@@ -100,74 +95,112 @@ final class LocalRunner implements TaskRunner, AutoCloseable {
         decisions.shutdownNow();
     }
 
+    /** Events that queue up are followed by one allocation between them. */
     private void decide(Runnable event) {
         decisions.execute(() -> {
             event.run();
-            admit();
+            if (!sharingQueued) {
+                sharingQueued = true;
+                decisions.execute(this::share);
+            }
         });
     }
 
-    private void admit() {
-        boolean reserved = running.all.stream().anyMatch(run -> run.solitary);
-        oneTaskLeft = running.all.size() + waiting.size() == 1;
-        while (!reserved && running.all.size() < threads && !waiting.needed.isEmpty()) {
-            launch(waiting.needed.removeFirst());
-        }
-        if (running.all.isEmpty() && !waiting.solitary.isEmpty()) {
-            launch(waiting.solitary.removeFirst());
-        } else if (!reserved && waiting.solitary.isEmpty()) {
-            while (running.threadsInUse() < threads && !waiting.speculative.isEmpty()) {
-                launch(waiting.speculative.removeFirst());
+    private void tick() {
+        running.forEach((run, attempt) -> {
+            run.history.observe(attempt.progress(), clockMillis.getAsLong());
+            if (run.history.stuck()) {
+                run.answer().completeExceptionally(new IllegalStateException(run.history.stuckMessage()));
+                attempt.cancel();
+            }
+        });
+        share();
+    }
+
+    private void share() {
+        sharingQueued = false;
+        List<LocalRun> contenders = contenders();
+        boolean alone = contenders.size() == 1 && !moreJobsComing.getAsBoolean();
+        long nowMillis = clockMillis.getAsLong();
+        List<Demand> demands = contenders.stream()
+                .map(run -> run.demand(alone, capacity.cores(), nowMillis))
+                .toList();
+        int[] threads = Allocator.allocate(demands, capacity);
+        for (int index = 0; index < threads.length; index++) {
+            if (threads[index] != demands.get(index).heldCores()) {
+                give(contenders.get(index), threads[index]);
             }
         }
-        long excess = waiting.solitary.isEmpty()
-                ? waiting.needed.size()
-                        - running.all.stream().filter(run -> run.yielding).count()
-                : threads;
-        running.all.reversed().stream()
-                .filter(run -> !run.confirmed && !run.yielding)
-                .limit(Math.max(0, excess))
-                .forEach(LocalRun::preempt);
     }
 
-    private void launch(LocalRun run) {
-        running.add(run);
-        boolean resumes = run.turnsUsed > 0;
-        run.attempt = planner.start(run.task, run.options, LocalExplorer.group(threadsFor(run)), _ -> {
-            ElasticExploration exploration = new ElasticExploration(
-                    count -> engine.start(run.task, run.options, count), threadsFor(run), resumes);
-            run.exploration = exploration;
-            exploration.begin();
-            return exploration;
-        });
-        var _ = run.attempt.answer().whenComplete((answer, failure) -> decide(() -> ended(run, answer, failure)));
+    /** Returns the runs that may have threads now. Before a solitary one starts, the speculative ones are stopped. */
+    private List<LocalRun> contenders() {
+        List<LocalRun> open = runs.stream()
+                .filter(run -> !run.answer().isDone() && (run.attempt == null || !run.attempt.yielding()))
+                .toList();
+        Optional<LocalRun> solitary = open.stream()
+                .filter(run -> run.solitary && run.confirmed)
+                .max(Comparator.comparing(running::containsKey));
+        List<LocalRun> others = open.stream().filter(run -> !run.solitary).toList();
+        if (solitary.isEmpty()
+                || (!running.containsKey(solitary.get()) && others.stream().anyMatch(run -> run.confirmed))) {
+            return others;
+        }
+        others.stream().filter(running::containsKey).forEach(run -> give(run, 0));
+        return solitary.filter(run -> running.keySet().stream().allMatch(run::equals)).stream()
+                .toList();
     }
 
-    private int threadsFor(LocalRun run) {
-        boolean alone = run.solitary || (oneTaskLeft && !moreJobsComing.getAsBoolean());
-        return run.exploration == null && alone ? threads : run.threads();
-    }
-
-    private void ended(LocalRun run, Answer answer, @Nullable Throwable failure) {
-        running.remove(run);
-        boolean hadNeighbours = crowded.remove(run) || !running.all.isEmpty() || run.hadNeighbourJustNow();
-        boolean yielded = run.yielding;
-        run.yielding = false;
-        run.attempt = null;
-        run.exploration = null;
-        if (failure == null) {
-            run.answer().complete(answer);
-        } else if (yielded && run.turnsUsed > 0 && !run.answer().isDone()) {
-            waiting.suspended.add(run);
-        } else if (yielded) {
-            waiting.add(run);
-        } else if (Failures.isOutOfMemory(failure) && hadNeighbours && !run.solitary) {
-            crowded.addAll(running.all);
-            run.solitary = true;
-            run.parked = !run.confirmed;
-            waiting.add(run);
+    private void give(LocalRun run, int threads) {
+        LocalAttempt attempt = run.attempt;
+        if (attempt == null) {
+            launch(run, threads);
+        } else if (threads == 0) {
+            run.suspended = true;
+            attempt.suspend();
         } else {
-            run.answer().completeExceptionally(failure);
+            attempt.resize(threads);
+        }
+        run.history.hold(threads, clockMillis.getAsLong());
+    }
+
+    private void launch(LocalRun run, int threads) {
+        LocalAttempt attempt = new LocalAttempt(planner, engine, run.task, run.options, threads);
+        CompletableFuture<Void> cleared = new CompletableFuture<>();
+        run.attempt = attempt;
+        running.put(run, attempt);
+        clearing.add(cleared);
+        var _ = attempt.answer().thenAcceptAsync(run::complete, decisions);
+        var _ = attempt.clearedAway()
+                .thenRun(() -> decide(() -> {
+                    ended(run, attempt);
+                    clearing.remove(cleared);
+                    cleared.complete(null);
+                }));
+    }
+
+    private void ended(LocalRun run, LocalAttempt attempt) {
+        long nowMillis = clockMillis.getAsLong();
+        running.remove(run);
+        running.keySet().forEach(other -> other.neighbourEnded(nowMillis));
+        run.attempt = null;
+        run.history.hold(0, nowMillis);
+        Optional<Throwable> failure = Optional.ofNullable(
+                attempt.answer().handle((_, thrown) -> thrown).join());
+        boolean crowded = !run.solitary && (!running.isEmpty() || run.hadNeighbourJustNow(nowMillis));
+        if (failure.filter(Failures::isOutOfMemory).isPresent() && crowded) {
+            run.solitary = true;
+        } else if (!attempt.yielding()) {
+            failure.ifPresent(run.answer()::completeExceptionally);
+        }
+        if (failure.isEmpty() || run.answer().isDone()) {
+            forget(run);
+        }
+    }
+
+    private void forget(LocalRun run) {
+        if (runs.remove(run) && run.suspended) {
+            engine.discard(run.task);
         }
     }
 }

@@ -46,12 +46,7 @@ public final class ProgressLine implements AutoCloseable {
     public static ProgressLine of(PrintWriter err, List<Ticket> tickets) {
         return new ProgressLine(
                 err,
-                () -> tickets.stream()
-                        .map(ProgressLine::progressOf)
-                        .reduce(
-                                Progress.NONE,
-                                (sum, next) -> Progress.ofStates(
-                                        sum.states() + next.states(), sum.frontier() + next.frontier())),
+                () -> tickets.stream().map(ProgressLine::progressOf).reduce(Progress.NONE, Progress::plus),
                 () -> tickets.stream()
                                 .filter(ticket -> ticket.result().isDone())
                                 .count() + " of " + Words.count(tickets.size(), "revision") + " done");
@@ -86,11 +81,12 @@ public final class ProgressLine implements AutoCloseable {
         }
         Progress now = progress.get();
         long rate = sampleRate(now.states());
-        String line = "%s, frontier %s, %s%s"
+        String line = "%s, frontier %s, %s%s%s"
                 .formatted(
                         Words.count(now.states(), "state"),
                         Words.number(now.frontier()),
                         rate == 0 ? "" : Words.number(rate) + " states/s, ",
+                        now.cpuMillis() > 0 ? now.phase().word() + ", " : "",
                         remark.get());
         err.print(terminal ? ERASE + WRAPPING_OFF + line + WRAPPING_ON : line + "\n");
         err.flush();

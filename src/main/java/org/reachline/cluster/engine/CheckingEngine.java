@@ -58,7 +58,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
-        return new PlannedAttempt(attempt, checkpoints, planner, explorer);
+        return new PlannedAttempt(attempt, planner::start, assignment -> explorer.start(assignment, checkpoints));
     }
 
     @Override

@@ -10,7 +10,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
-import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -57,26 +57,13 @@ final class ClusterRunner implements TaskRunner {
         return run;
     }
 
-    /** What composes explores little, so the options are part of the shape that the leader is told. */
     private TaskSpec specOf(byte[] task, CheckOptions options, String scope) {
-        long shape = Planner.shapeOf(task);
-        int ofOptions = options.reuse() ? options.method().name().hashCode() : 0;
-        return TaskSpec.of(task, options, scope, expectedStates(shape, options), shape + ofOptions);
+        return TaskSpec.of(task, options, scope, Estimates.of(planner, task, options));
     }
 
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
     boolean ranOutOfHeap() {
         return ranOutOfHeap;
-    }
-
-    private long expectedStates(long shape, CheckOptions options) {
-        if (!options.reuse()) {
-            return 0;
-        }
-        return planner.forecast(shape)
-                .filter(forecast -> !forecast.composed() || options.method() == CheckOptions.Method.EXPLORE)
-                .map(Forecast::states)
-                .orElse(0L);
     }
 
     private static Answer answerOf(Order.Reply reply) {

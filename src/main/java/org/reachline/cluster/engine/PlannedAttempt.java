@@ -1,10 +1,13 @@
 package org.reachline.cluster.engine;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
-import org.reachline.check.plan.Planner;
+import org.reachline.check.TaskStarter;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.Packed;
@@ -12,32 +15,43 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
-import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
-import org.reachline.explore.Explorer;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Work;
 
-/** One attempt on its coordinator: the planner's run, whose exploration, if it needs one, is on the attempt's group. */
+/**
+ * One attempt on its coordinator: the planner's run, whose exploration, if it needs one, is on the attempt's group.
+ * Thread-safe.
+ *
+ * <p>Composition may go on after the exploration has failed. The attempt does not wait for that if it is to be
+ * suspended, or if the leader can give the exploration more memory.
+ */
 final class PlannedAttempt implements Engine.Coordinator {
     private final AttemptSpec attempt;
     private final CompletableFuture<Exploration> exploration = new CompletableFuture<>();
+    private final CompletableFuture<Outcome> explored = exploration.thenCompose(Exploration::outcome);
+    private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
     private final TaskRun run;
-    private final CompletableFuture<TaskEnding> ending;
+    private volatile int nodes;
 
-    PlannedAttempt(AttemptSpec attempt, CheckpointLog checkpoints, Planner planner, Explorer explorer) {
+    PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
         this.attempt = attempt;
+        nodes = attempt.members().size();
         TaskSpec spec = attempt.task();
         byte[] task = spec.task().unpack();
         run = planner.start(task, spec.options(), attempt.members(), members -> {
-            Assignment assignment =
-                    new Assignment(spec.run(), attempt.number(), task, spec.options(), members, attempt.spares());
-            exploration.complete(explorer.start(assignment, checkpoints));
+            exploration.complete(explorer.apply(
+                    new Assignment(spec.run(), attempt.number(), task, spec.options(), members, attempt.spares())));
             return exploration.join();
         });
-        ending = run.answer().thenApply(this::answered).exceptionally(PlannedAttempt::failed);
+        var _ = run.answer()
+                .thenApply(this::answered)
+                .exceptionally(PlannedAttempt::failed)
+                .thenAccept(ending::complete);
+        whenExplorationFails(failure -> Failures.isOutOfMemory(failure) && nodes < attempt.mostNodes());
     }
 
     @Override
@@ -51,13 +65,28 @@ final class PlannedAttempt implements Engine.Coordinator {
     }
 
     @Override
+    public void resize(List<Assignment.Member> members) {
+        nodes = members.size();
+        run.resize(members);
+    }
+
+    @Override
     public void suspend() {
         var _ = exploration.thenAccept(Exploration::suspend);
+        whenExplorationFails(failure -> !Failures.isCancellation(failure));
     }
 
     @Override
     public void cancel() {
         run.cancel();
+    }
+
+    private void whenExplorationFails(Predicate<Throwable> endsAttempt) {
+        var _ = explored.whenComplete((_, failure) -> {
+            if (failure != null && endsAttempt.test(failure) && ending.complete(failed(failure))) {
+                run.cancel();
+            }
+        });
     }
 
     private TaskEnding answered(Answer answer) {
@@ -69,7 +98,7 @@ final class PlannedAttempt implements Engine.Coordinator {
         return new TaskEnding.Answered(answer.outcome().work().exploredStates(), packed);
     }
 
-    /** States that only moved to another group do not count as resumed. */
+    /** States that were only suspended do not count as resumed. */
     private static Answer withoutResumption(Answer answer) {
         Work work = answer.outcome().work();
         return answer.withWork(work.plus(new Work(0, 0, 0, 0, -work.resumedStates(), 0)));

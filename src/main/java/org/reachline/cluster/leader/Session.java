@@ -44,6 +44,11 @@ final class Session {
         heardMillis = Math.min(nowMillis, heardMillis + millis);
     }
 
+    /** Tells whether the link that the worker last spoke on is closed. */
+    boolean broken() {
+        return sender.broken();
+    }
+
     void reachBy(Sender latest) {
         sender = latest;
     }

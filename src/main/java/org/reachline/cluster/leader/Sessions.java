@@ -115,7 +115,7 @@ final class Sessions {
         withNews.clear();
     }
 
-    /** Gives up the silent workers, and sends the others their heartbeats and what they have not acknowledged. */
+    /** Gives up the workers that are silent or have hung up, and sends the others their heartbeats and what they have not acknowledged. */
     void tick() {
         long nowMillis = environment.nowMillis();
         long gapMillis = nowMillis - lookedMillis;
@@ -123,6 +123,10 @@ final class Sessions {
         if (gapMillis > STALL_MILLIS) {
             byNumber.values().forEach(session -> session.excuse(gapMillis, nowMillis));
         }
+        byNumber.values().stream()
+                .filter(Session::broken)
+                .toList()
+                .forEach(session -> close(session, "its link broke"));
         Heartbeats pace = pace();
         int quiet = silentFor(pace.quietMillis()).size();
         for (Session session : silentFor(patience.millis(quiet, byNumber.size()) + pace.slackMillis())) {

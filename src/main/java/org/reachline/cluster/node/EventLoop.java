@@ -10,11 +10,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Sender;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Listener;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
+import org.reachline.transport.WayBack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,18 @@ final class EventLoop implements Environment, AutoCloseable {
     private Optional<Thread> thread = Optional.empty();
     private volatile boolean closed;
 
+    private record LinkSender(WayBack wayBack) implements Sender {
+        @Override
+        public void answer(Packet packet) {
+            wayBack.accept(Cbor.write(packet));
+        }
+
+        @Override
+        public boolean broken() {
+            return wayBack.closed();
+        }
+    }
+
     EventLoop(Transport transport) {
         this.transport = transport;
     }
@@ -45,8 +59,7 @@ final class EventLoop implements Environment, AutoCloseable {
         thread = Optional.of(Thread.ofPlatform().daemon().name("node").start(() -> run(roles)));
         return (payload, wayBack) -> {
             if (!overloaded()) {
-                execute(() -> read(payload)
-                        .ifPresent(packet -> roles.receive(packet, answer -> wayBack.accept(Cbor.write(answer)))));
+                execute(() -> read(payload).ifPresent(packet -> roles.receive(packet, new LinkSender(wayBack))));
             }
         };
     }

@@ -11,7 +11,8 @@ import org.reachline.transport.Peer;
  * @param number is unique, and greater than that of every earlier attempt
  * @param members the nodes that explore, the coordinator first
  * @param spares other nodes, for copies of checkpoints
- * @param afterFailure whether an earlier attempt failed, as opposed to being moved to another group
+ * @param mostNodes the size of the largest group that it could be given
+ * @param afterFailure whether an earlier attempt failed, as opposed to being suspended
  */
 public record AttemptSpec(
         String job,
@@ -19,4 +20,9 @@ public record AttemptSpec(
         long number,
         List<Assignment.Member> members,
         List<Peer> spares,
-        boolean afterFailure) {}
+        int mostNodes,
+        boolean afterFailure) {
+    public AttemptSpec withMembers(List<Assignment.Member> group) {
+        return new AttemptSpec(job, task, number, group, spares, mostNodes, afterFailure);
+    }
+}

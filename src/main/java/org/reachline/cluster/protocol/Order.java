@@ -2,6 +2,7 @@ package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.reachline.explore.Assignment;
 import org.reachline.transport.Peer;
 
 /** What the leader tells a worker. */
@@ -36,6 +37,9 @@ public sealed interface Order extends Message {
             return attempt.task().task().size();
         }
     }
+
+    /** Move an attempt to this group, in place. Its first member stays. */
+    record Resize(long attempt, List<Assignment.Member> members) implements Order {}
 
     /** End an attempt at a checkpoint. */
     record Suspend(long attempt) implements Order {}

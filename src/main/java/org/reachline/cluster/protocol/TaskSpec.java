@@ -3,6 +3,7 @@ package org.reachline.cluster.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import org.reachline.schedule.Estimate;
 import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 
@@ -10,12 +11,10 @@ import org.reachline.task.CheckOptions;
  * A task to be answered.
  *
  * @param run names the work over all its attempts; requests for the same run share one answer
- * @param expectedStates how many states it will probably have to explore, or 0 if unknown
- * @param shape is the same for tasks that are likely to explore about as many states
  */
-public record TaskSpec(String run, Packed task, CheckOptions options, long expectedStates, long shape) {
+public record TaskSpec(String run, Packed task, CheckOptions options, Estimate estimate) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
-    public static TaskSpec of(byte[] task, CheckOptions options, String scope, long expectedStates, long shape) {
+    public static TaskSpec of(byte[] task, CheckOptions options, String scope, Estimate estimate) {
         String run = Hashing.sha256()
                 .newHasher()
                 .putInt(task.length)
@@ -24,6 +23,6 @@ public record TaskSpec(String run, Packed task, CheckOptions options, long expec
                 .putString(scope, UTF_8)
                 .hash()
                 .toString();
-        return new TaskSpec(run, Packed.of(task), options, expectedStates, shape);
+        return new TaskSpec(run, Packed.of(task), options, estimate);
     }
 }

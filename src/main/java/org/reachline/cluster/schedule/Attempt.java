@@ -5,54 +5,39 @@ import java.util.OptionalLong;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.task.Progress;
 
-/** A run under way on a group of nodes. */
+/** A run under way on a group of nodes. Its first node is fixed, and all else of the group may change. */
 final class Attempt {
     final Run run;
     final long number;
     final Job payer;
-    final List<Seat> seats;
-    final int cores;
     final long startedMillis;
-    private final Outlook outlook;
+
+    /** What its coordinator last said. */
     Progress progress = Progress.NONE;
 
-    /** A trial holds no core: it runs for a moment beside other work. */
-    private boolean trial;
-
+    private final Host coordinator;
+    private List<Seat> seats = List.of();
+    private int cores;
     private OptionalLong suspendedMillis = OptionalLong.empty();
 
-    Attempt(Run run, long number, Job payer, List<Seat> seats, boolean trial, long startedMillis) {
+    Attempt(Run run, long number, Job payer, Host coordinator, long startedMillis) {
         this.run = run;
         this.number = number;
         this.payer = payer;
-        this.seats = List.copyOf(seats);
-        this.cores = seats.stream().mapToInt(Seat::threads).sum();
-        this.trial = trial;
+        this.coordinator = coordinator;
         this.startedMillis = startedMillis;
-        this.outlook = new Outlook(run.seenStates);
+    }
+
+    List<Seat> seats() {
+        return seats;
+    }
+
+    int cores() {
+        return cores;
     }
 
     Host coordinator() {
-        return seats.getFirst().host();
-    }
-
-    void report(Progress latest) {
-        progress = latest;
-        outlook.see(latest);
-    }
-
-    /** Guesses how many states are still to come, or returns 0. */
-    long remainingStates() {
-        return outlook.remainingStates(progress, run.expectedStates());
-    }
-
-    boolean trial() {
-        return trial;
-    }
-
-    /** Tells whether it has stored states, and so can be suspended. */
-    boolean exploring() {
-        return progress.states() > 0;
+        return coordinator;
     }
 
     OptionalLong suspendedMillis() {
@@ -67,38 +52,29 @@ final class Attempt {
         return seats.stream().anyMatch(seat -> seat.host().attempts.size() > 1);
     }
 
-    void takeSeats() {
-        run.attempt = this;
-        seats.forEach(seat -> seat.host().attempts.add(this));
-        count(1);
-    }
-
-    void leaveSeats() {
-        run.attempt = null;
+    /** Takes these seats in place of those that it has. */
+    void moveTo(List<Seat> group, long nowMillis) {
+        if (!suspended()) {
+            holdCores(-1);
+        }
         seats.forEach(seat -> seat.host().attempts.remove(this));
-        count(-1);
+        seats = List.copyOf(group);
+        cores = Seat.coresOf(seats);
+        seats.forEach(seat -> seat.host().attempts.put(this, seat.threads()));
+        holdCores(1);
+        run.history.hold(cores, nowMillis);
     }
 
-    /** Turns a trial into an attempt that holds its core. */
-    void promote() {
-        count(-1);
-        trial = false;
-        count(1);
-    }
-
+    /** Its cores count as free from now on, although it uses them until its checkpoint is written. */
     void suspend(long nowMillis) {
         suspendedMillis = OptionalLong.of(nowMillis);
+        holdCores(-1);
         coordinator().send(new Order.Suspend(number));
     }
 
-    private void count(int sign) {
-        payer.charge(sign * cores);
+    private void holdCores(int sign) {
         for (Seat seat : seats) {
-            if (trial) {
-                seat.host().trials += sign;
-            } else {
-                seat.host().heldCores += sign * seat.threads();
-            }
+            seat.host().heldCores += sign * seat.threads();
         }
     }
 }

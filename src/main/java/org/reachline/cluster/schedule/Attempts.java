@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.explore.Assignment;
 import org.reachline.task.NoVerdictException;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
@@ -28,25 +28,26 @@ import org.slf4j.LoggerFactory;
  */
 final class Attempts {
     private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
-    private static final long BRISK_MILLIS = 100;
-    private static final int LOGGED_NAME_CHARACTERS = 8;
+
+    /** An attempt that takes longer than this to suspend is ended without its checkpoint. */
+    private static final long SUSPENSION_MILLIS = 60_000;
 
     private final Environment environment;
     private final Fleet fleet;
     private final Runs runs;
-    private final Waiting waiting;
+    private final ActivityLog log;
     private final CheckpointLedger checkpoints;
     private final MeterRegistry meters;
     private final Map<Long, Attempt> byNumber = new LinkedHashMap<>();
     private long lastNumber;
 
-    Attempts(Lead lead, Fleet fleet, Runs runs, Waiting waiting) {
+    Attempts(Lead lead, Fleet fleet, Runs runs, ActivityLog log) {
         this.environment = lead.environment();
         this.checkpoints = lead.checkpoints();
         this.meters = lead.meters();
         this.fleet = fleet;
         this.runs = runs;
-        this.waiting = waiting;
+        this.log = log;
         this.lastNumber = lead.firstNumber();
     }
 
@@ -63,18 +64,42 @@ final class Attempts {
         return runs.find(run).map(found -> found.attempt).filter(attempt -> attempt.number == number);
     }
 
-    void start(FairQueue.Claim claim, List<Seat> seats, boolean trial, List<Host> usable) {
-        Run run = claim.run();
-        Attempt attempt = seat(run, ++lastNumber, claim.job(), seats, trial);
-        List<Assignment.Member> members = seats.stream().map(Seat::member).toList();
+    void start(Run run, List<Seat> seats, List<Host> usable) {
+        Attempt attempt = seat(run, ++lastNumber, run.payer(), seats);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
-        List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.setbacks.turn());
-        AttemptSpec spec =
-                new AttemptSpec(claim.job().id(), run.spec, attempt.number, members, spares, run.setbacks.any());
+        List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.retries.turn());
+        int mostNodes = run.mayTakeMoreNodes() ? usable.size() : seats.size();
+        AttemptSpec spec = new AttemptSpec(
+                run.payer().id(), run.spec, attempt.number, Seat.members(seats), spares, mostNodes, run.retries.any());
         attempt.coordinator().send(new Order.Start(spec, checkpoints.entries(run.name())));
         meters.counter("reachline.attempts.started").increment();
-        if (attempt.cores > 1) {
-            LOG.info("{} starts, expecting {} states", describe(attempt), run.size());
+        log.announceIfNotable(attempt, environment.nowMillis());
+    }
+
+    void resize(Attempt attempt, List<Seat> seats) {
+        if (!seats.equals(attempt.seats())) {
+            log.announce(attempt, environment.nowMillis());
+            attempt.moveTo(seats, environment.nowMillis());
+            attempt.coordinator().send(new Order.Resize(attempt.number, Seat.members(seats)));
+            log.resized(attempt, environment.nowMillis());
+        }
+    }
+
+    void suspend(Attempt attempt) {
+        attempt.suspend(environment.nowMillis());
+    }
+
+    /** Takes in each attempt's latest progress, and ends those that have missed a deadline. */
+    void review() {
+        long nowMillis = environment.nowMillis();
+        for (Attempt attempt : List.copyOf(all())) {
+            attempt.run.history.observe(attempt.progress, nowMillis);
+            if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
+                stop(attempt, "stopped");
+            } else if (attempt.run.history.stuck()) {
+                String cause = attempt.run.history.stuckMessage();
+                fail(attempt, RetryPolicy.Kind.STUCK, cause, new TaskEnding.Crashed(cause));
+            }
         }
     }
 
@@ -89,14 +114,14 @@ final class Attempts {
         if (taken || seats.size() < spec.members().size() || checkpoints.superseded(name, spec.number())) {
             return false;
         }
-        seat(runs.await(payer, spec.task(), environment.nowMillis()), spec.number(), payer, seats, false);
+        seat(runs.await(payer, spec.task(), environment.nowMillis()), spec.number(), payer, seats);
         return true;
     }
 
     void commit(Attempt attempt, Report.Commit commit) {
-        attempt.run.setbacks.checkpointed();
+        attempt.run.retries.checkpointed();
         CheckpointLedger.Mark mark =
-                new CheckpointLedger.Mark(attempt.number, attempt.cores, attempt.progress.states());
+                new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
         environment.when(
                 checkpoints.commit(attempt.run.name(), mark, commit.entry()),
                 _ -> attempt.coordinator().send(new Order.Committed(attempt.number, commit.index())),
@@ -106,14 +131,14 @@ final class Attempts {
     void ended(Attempt attempt, TaskEnding ending) {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
-            case TaskEnding.Interrupted _ when attempt.suspended() -> requeue(attempt);
-            case TaskEnding.Interrupted(String cause) -> fail(attempt, Setbacks.Kind.INTERRUPTED, cause, ending);
-            case TaskEnding.Crashed(String cause) -> fail(attempt, Setbacks.Kind.CRASHED, cause, ending);
+            case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
+            case TaskEnding.Interrupted(String cause) -> fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
+            case TaskEnding.Crashed(String cause) -> fail(attempt, RetryPolicy.Kind.CRASHED, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
-                    case DISK_FULL -> fail(attempt, Setbacks.Kind.DISK_FULL, cause, ending);
-                    case CANCELLED -> fail(attempt, Setbacks.Kind.INTERRUPTED, cause, ending);
+                    case DISK_FULL -> fail(attempt, RetryPolicy.Kind.DISK_FULL, cause, ending);
+                    case CANCELLED -> fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
                     default -> finish(attempt, ending);
                 }
             }
@@ -122,88 +147,74 @@ final class Attempts {
 
     /** Restarts, on the other nodes, all that ran on a node that is gone. */
     void lose(Host host) {
+        runs.all().stream()
+                .filter(run -> run.attempt == null && run.formerHosts.contains(host))
+                .forEach(run -> run.retries.memberLost(environment.nowMillis()));
         String cause = "node " + host.peer().name() + " was lost";
-        for (Attempt attempt : List.copyOf(host.attempts)) {
-            fail(attempt, Setbacks.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
+        for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
+            fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
         }
     }
 
-    /** Ends an attempt at once. Its run waits for another, which starts from the last checkpoint. */
-    void requeue(Attempt attempt) {
-        stop(attempt);
-        Run run = attempt.run;
-        run.queuedMillis = environment.nowMillis();
-        waiting.pause(run, run.setbacks.retryAtMillis());
-    }
-
-    /** Ends an attempt at once, on all its members. */
-    void stop(Attempt attempt) {
-        release(attempt, attempt.seats);
+    /** Ends an attempt at once, on all its members. Its run waits for another, which starts from the last checkpoint. */
+    void stop(Attempt attempt, String how) {
+        release(attempt, attempt.seats(), how);
     }
 
     private void answered(Attempt attempt, TaskEnding.Answered answered) {
-        Duration took = Duration.ofMillis(environment.nowMillis() - attempt.startedMillis);
-        attempt.coordinator().brisk = took.toMillis() < BRISK_MILLIS;
-        meters.timer("reachline.tasks.answered").record(took);
+        meters.timer("reachline.tasks.answered")
+                .record(Duration.ofMillis(environment.nowMillis() - attempt.startedMillis));
         meters.counter("reachline.states.answered").increment((double) answered.states());
-        if (took.toSeconds() > 0) {
-            LOG.info("{} found {} states in {} ms", describe(attempt), answered.states(), took.toMillis());
-        }
-        release(attempt, attempt.seats.subList(0, 1));
+        release(attempt, attempt.seats().subList(0, 1), "answered");
         runs.finish(attempt.run, attempt.payer, answered);
     }
 
+    /** A run that fits in none of the present nodes fails only once no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
-        LOG.info("{} ran out of memory at {} states", describe(attempt), attempt.progress.states());
-        if (attempt.run.setbacks.runOutOfMemory(attempt, fleet.largestGroup())) {
-            requeue(attempt);
-        } else {
-            finish(attempt, ending);
+        Run run = attempt.run;
+        boolean again = run.retries.runOutOfMemory(attempt, fleet.largestGroup());
+        OptionalLong returnMillis = fleet.awaitsNodesUntil(environment.nowMillis());
+        if (!again && run.mayTakeMoreNodes() && returnMillis.isPresent()) {
+            run.retries.awaitMoreNodesThan(attempt.seats().size(), returnMillis.getAsLong());
+            again = true;
+        }
+        log.announce(attempt, environment.nowMillis());
+        stop(attempt, "ran out of memory");
+        if (!again) {
+            runs.finish(run, attempt.payer, ending);
         }
     }
 
-    private void fail(Attempt attempt, Setbacks.Kind kind, String cause, TaskEnding ending) {
-        LOG.warn("{} failed: {}", describe(attempt), cause);
+    private void fail(Attempt attempt, RetryPolicy.Kind kind, String cause, TaskEnding ending) {
+        LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.name().toLowerCase(Locale.ROOT))
                 .increment();
-        if (attempt.run.setbacks.fail(kind, attempt.cores, fleet.quietMillis(), environment.nowMillis())) {
-            attempt.run.promisedCores = attempt.cores;
-            requeue(attempt);
+        if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {
+            stop(attempt, "stopped");
         } else {
             finish(attempt, ending);
         }
     }
 
     private void finish(Attempt attempt, TaskEnding ending) {
-        stop(attempt);
+        stop(attempt, "ended without a verdict");
         runs.finish(attempt.run, attempt.payer, ending);
     }
 
-    private Attempt seat(Run run, long number, Job payer, List<Seat> seats, boolean trial) {
-        waiting.remove(run);
-        run.attempted = true;
-        run.promisedCores = 0;
-        Attempt attempt = new Attempt(run, number, payer, seats, trial, environment.nowMillis());
-        attempt.takeSeats();
+    private Attempt seat(Run run, long number, Job payer, List<Seat> seats) {
+        Attempt attempt = new Attempt(run, number, payer, seats.getFirst().host(), environment.nowMillis());
+        attempt.moveTo(seats, environment.nowMillis());
+        run.attempt = attempt;
         byNumber.put(number, attempt);
         return attempt;
     }
 
-    private void release(Attempt attempt, List<Seat> told) {
-        byNumber.remove(attempt.number);
-        attempt.leaveSeats();
-        attempt.run.formerHosts = attempt.seats.stream().map(Seat::host).toList();
-        attempt.run.seenStates = Math.max(attempt.run.seenStates, attempt.progress.states());
+    private void release(Attempt attempt, List<Seat> told, String how) {
+        log.ended(attempt, how, environment.nowMillis());
         told.forEach(seat -> seat.host().send(new Order.DropAttempt(attempt.run.name(), attempt.number)));
-    }
-
-    private static String describe(Attempt attempt) {
-        return "Task %s of job %s on %s (nodes: %d, threads: %d)"
-                .formatted(
-                        attempt.run.name().substring(0, LOGGED_NAME_CHARACTERS),
-                        attempt.payer.id(),
-                        attempt.coordinator().peer().name(),
-                        attempt.seats.size(),
-                        attempt.cores);
+        attempt.run.formerHosts = attempt.seats().stream().map(Seat::host).toList();
+        attempt.run.attempt = null;
+        attempt.moveTo(List.of(), environment.nowMillis());
+        byNumber.remove(attempt.number);
     }
 }

@@ -25,7 +25,7 @@ final class Drivers {
     private static final Logger LOG = LoggerFactory.getLogger(Drivers.class);
 
     /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
-    private static final int JOBS_PER_NODE = 16;
+    private static final int JOBS_PER_CORE = 16;
 
     /**
      * Jobs go to this many nodes while those have room: each new driver must compile the code and link to the store.
@@ -37,8 +37,9 @@ final class Drivers {
     /** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
     private static final long RETRY_ALONE_MILLIS = 3_000;
 
-    private static final Comparator<Host> LEAST_BUSY =
-            Comparator.<Host>comparingInt(host -> host.driven.size()).thenComparingInt(host -> -host.freeCores());
+    private static final Comparator<Host> LEAST_BUSY = Comparator.<Host>comparingDouble(
+                    host -> (double) host.driven.size() / host.cores())
+            .thenComparingInt(host -> -host.freeCores());
 
     private final JobLedger ledger;
     private final Environment environment;
@@ -113,7 +114,7 @@ final class Drivers {
             Job job = owner.undriven.getFirst();
             DriverFailures failed = failures.get(job);
             Host host = failed == null ? leastBusy(usable) : Collections.min(usable, failed.bestFirst());
-            if (host.driven.size() >= (owner.drivenJobs == 0 ? 2 * JOBS_PER_NODE : JOBS_PER_NODE)) {
+            if (host.driven.size() >= (owner.drivenJobs == 0 ? 2 : 1) * mostJobs(host)) {
                 return;
             }
             if (failed != null) {
@@ -151,11 +152,23 @@ final class Drivers {
         }
     }
 
-    /** Prefers the end of the list, since tasks prefer its start. */
+    /**
+     * Prefers the end of the list, since tasks prefer its start. It avoids the nodes of a group, since a node that reads a
+     * model is slow, and the slowest member paces the whole group.
+     */
     private static Host leastBusy(List<Host> usable) {
-        Host usual =
-                Collections.min(usable.subList(Math.max(0, usable.size() - USUAL_DRIVERS), usable.size()), LEAST_BUSY);
-        return usual.driven.size() < JOBS_PER_NODE ? usual : Collections.min(usable, LEAST_BUSY);
+        List<Host> ungrouped = usable.stream()
+                .filter(host -> host.largestGroup() <= 1 || host.freeCores() > 0)
+                .toList();
+        return ungrouped.stream()
+                .skip(Math.max(0, ungrouped.size() - USUAL_DRIVERS))
+                .min(LEAST_BUSY)
+                .filter(host -> host.driven.size() < mostJobs(host))
+                .orElseGet(() -> Collections.min(usable, LEAST_BUSY));
+    }
+
+    private static int mostJobs(Host host) {
+        return JOBS_PER_CORE * host.cores();
     }
 
     private void assign(Job job, Host host) {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,9 @@ final class Fleet {
     /** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
     private static final long USABLE_FOR_MILLIS = 100;
 
+    /** A node that was lost, or that an earlier leader may have had, is expected back for this long. */
+    private static final long RETURN_MILLIS = 300_000;
+
     private final String leader;
     private final SortedMap<String, Host> hosts = new TreeMap<>();
 
@@ -42,12 +46,29 @@ final class Fleet {
     private List<Host> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
+    private int expectedNodes;
+    private long expectedUntilMillis = Long.MIN_VALUE;
+
     Fleet(String leader) {
         this.leader = leader;
     }
 
     void setCatalog(List<Peer> members) {
         catalog = members.stream().map(Peer::name).collect(Collectors.toSet());
+        hosts.values().forEach(host -> host.catalogMember = isMember(host));
+    }
+
+    /** Notes that the cluster may have had this many nodes just now. */
+    void expect(int nodes, long nowMillis) {
+        expectedNodes = Math.max(nodes, nowMillis < expectedUntilMillis ? expectedNodes : 0);
+        expectedUntilMillis = nowMillis + RETURN_MILLIS;
+    }
+
+    /** Returns until when missing nodes may come back, if any are missing. */
+    OptionalLong awaitsNodesUntil(long nowMillis) {
+        return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis
+                ? OptionalLong.of(expectedUntilMillis)
+                : OptionalLong.empty();
     }
 
     /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
@@ -62,7 +83,8 @@ final class Fleet {
         hosts.put(host.peer().name(), host);
     }
 
-    Host remove(String name) {
+    Host remove(String name, long nowMillis) {
+        expect(hosts.size(), nowMillis);
         usableUntilMillis = Long.MIN_VALUE;
         return requireNonNull(hosts.remove(name));
     }

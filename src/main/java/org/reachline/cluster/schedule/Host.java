@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -17,18 +18,18 @@ final class Host {
 
     private final Report.Hello hello;
     private final Consumer<Order> orders;
-    final Set<Attempt> attempts = new LinkedHashSet<>();
+
+    /** The attempts that it has a part in, and the threads of each. */
+    final Map<Attempt, Integer> attempts = new LinkedHashMap<>();
+
     final Set<Job> driven = new LinkedHashSet<>();
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, Map.of());
     long heardMillis;
 
-    /** The cores that attempts hold. Trials hold none. */
+    /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
 
-    int trials;
-
-    /** Whether its latest task took so little time that another should always be waiting on it. */
-    boolean brisk;
+    boolean catalogMember;
 
     Host(Report.Hello hello, Consumer<Order> orders) {
         this.hello = hello;
@@ -45,6 +46,15 @@ final class Host {
 
     int freeCores() {
         return Math.max(0, cores() - heldCores);
+    }
+
+    /** Returns the cores of the largest group that it is part of. */
+    int largestGroup() {
+        int largest = 0;
+        for (Attempt attempt : attempts.keySet()) {
+            largest = Math.max(largest, attempt.cores());
+        }
+        return largest;
     }
 
     long memoryBytes() {
@@ -64,7 +74,7 @@ final class Host {
                 peer(),
                 hello.release(),
                 cores(),
-                heldCores + trials,
+                heldCores,
                 memoryBytes(),
                 vitals.usedMemoryBytes(),
                 vitals.freeDiskBytes());

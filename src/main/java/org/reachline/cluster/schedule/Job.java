@@ -20,7 +20,6 @@ final class Job {
     Host driver;
 
     int lostDrivers;
-    int cores;
     long answeredStates;
 
     Job(LedgerEntry entry, Owner owner) {
@@ -36,11 +35,6 @@ final class Job {
         return entry.job().sequence();
     }
 
-    void charge(int moreCores) {
-        cores += moreCores;
-        owner.cores += moreCores;
-    }
-
     void reply(Order.Reply reply) {
         replies.put(reply.run(), reply);
         if (driver != null) {
@@ -49,7 +43,6 @@ final class Job {
     }
 
     Progress progress() {
-        Progress open = Run.total(awaited);
-        return Progress.ofStates(answeredStates + open.states(), open.frontier());
+        return Progress.ofStates(answeredStates, 0).plus(Run.total(awaited));
     }
 }

@@ -3,10 +3,9 @@ package org.reachline.cluster.schedule;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** A user with unfinished jobs, and how much of the cluster they hold. */
+/** A user with unfinished jobs. */
 final class Owner {
     final Deque<Job> undriven = new ArrayDeque<>();
     int jobs;
     int drivenJobs;
-    int cores;
 }

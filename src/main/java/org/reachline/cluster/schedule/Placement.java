@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,64 +15,53 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the nodes of an attempt. An empty list of seats means that there is no room yet. */
+/** Chooses the nodes of a group whose number of cores is given. */
 final class Placement {
-    /** How many attempts beyond its cores a node takes for runs that must be on it. */
-    private static final int SPREAD_OVERBOOKING = 3;
-
-    private static final Comparator<Host> MOST_FREE_FIRST =
-            Comparator.<Host>comparingInt(host -> host.heldCores + host.trials - host.cores());
+    /** The catalog's members come last, and before them the nodes that read models, since those are slow at times. */
+    private static final Comparator<Host> BEST_FIRST = Comparator.<Host>comparingInt(
+                    host -> host.heldCores - host.cores())
+            .thenComparing(host -> host.catalogMember)
+            .thenComparingInt(host -> host.driven.size());
 
     private Placement() {}
 
-    /** Takes up to this many free cores, on at least {@code leastNodes} nodes and otherwise on as few as possible. */
-    static List<Seat> onFreeCores(List<Host> hosts, int cores, int leastNodes) {
-        if (cores == 1 && leastNodes == 1) {
-            // Nearly every task comes this way, so it is spared the sorting.
-            return hosts.stream()
-                    .filter(host -> host.freeCores() > 0)
-                    .min(MOST_FREE_FIRST)
-                    .map(host -> new Seat(host, 1))
-                    .stream()
-                    .toList();
-        }
-        List<Seat> seats = new ArrayList<>();
-        int missing = cores;
-        for (Host host : hosts.stream()
-                .filter(host -> host.freeCores() > 0)
-                .sorted(MOST_FREE_FIRST)
-                .toList()) {
-            if (missing <= 0 && seats.size() >= leastNodes) {
-                break;
-            }
-            Seat seat = new Seat(host, Math.clamp(missing, 1, host.freeCores()));
-            seats.add(seat);
-            missing -= seat.threads();
-        }
-        return seats.size() >= leastNodes ? seats : List.of();
+    /** Returns the group of a new attempt. If no core is free, it shares one. */
+    static List<Seat> forStart(Run run, int cores, List<Host> usable) {
+        List<Seat> seats = grown(run, List.of(), cores, usable);
+        return seats.isEmpty() ? List.of(new Seat(toShare(usable), 1)) : inFormerPlaces(run, seats);
     }
 
-    /** Takes this many nodes on which nothing else runs, the largest first, and more while they have too few cores. */
-    static List<Seat> onWholeNodes(List<Host> hosts, int cores, int nodes) {
-        List<Host> idle = hosts.stream()
-                .filter(host -> host.heldCores == 0)
-                .sorted(Comparator.comparingLong(Host::memoryBytes).reversed())
-                .toList();
-        return onFreeCores(idle, cores, nodes).stream()
-                .map(seat -> new Seat(seat.host(), seat.host().cores()))
-                .toList();
+    /** Adds free cores to a group until it has this many or none is left: first those of its own nodes. */
+    static List<Seat> grown(Run run, List<Seat> group, int cores, List<Host> usable) {
+        Map<Host, Integer> threads = new LinkedHashMap<>();
+        group.forEach(seat -> threads.put(seat.host(), seat.threads()));
+        int missing = cores - Seat.coresOf(group);
+        List<Host> free = usable.stream().filter(host -> host.freeCores() > 0).toList();
+        List<Host> candidates = new ArrayList<>(preferredBy(run, free));
+        candidates.sort(Comparator.comparing(host -> !threads.containsKey(host)));
+        for (Iterator<Host> next = candidates.iterator(); missing > 0 && next.hasNext(); ) {
+            Host host = next.next();
+            int taken = Math.min(missing, host.freeCores());
+            threads.merge(host, taken, Integer::sum);
+            missing -= taken;
+        }
+        return seatsOf(threads);
     }
 
-    /** Takes exactly this many nodes, the least busy, and overbooks them if need be. */
-    static List<Seat> onExactly(List<Host> hosts, int nodes, boolean alone) {
-        List<Seat> seats = hosts.stream()
-                .filter(host -> host.heldCores < (alone ? 1 : host.cores() + SPREAD_OVERBOOKING))
-                .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
-                        .thenComparing(MOST_FREE_FIRST))
-                .limit(nodes)
-                .map(host -> new Seat(host, Math.max(1, host.freeCores())))
-                .toList();
-        return seats.size() == nodes ? seats : List.of();
+    /** Takes cores from a group until it has this many: first those of its busiest nodes, and last its coordinator's. */
+    static List<Seat> shrunk(List<Seat> group, int cores) {
+        Map<Host, Integer> threads = new LinkedHashMap<>();
+        group.forEach(seat -> threads.put(seat.host(), seat.threads()));
+        List<Seat> worstFirst = new ArrayList<>(group.subList(1, group.size()).reversed());
+        worstFirst.sort(Comparator.comparing(Seat::host, BEST_FIRST.reversed()));
+        worstFirst.add(group.getFirst());
+        int surplus = Seat.coresOf(group) - cores;
+        for (Seat seat : worstFirst) {
+            int given = Math.min(surplus, seat.threads());
+            threads.put(seat.host(), seat.threads() - given);
+            surplus -= given;
+        }
+        return seatsOf(threads);
     }
 
     /**
@@ -78,6 +69,10 @@ final class Placement {
      * group that has lost a node then needs few new links.
      */
     static List<Seat> inFormerPlaces(Run run, List<Seat> seats) {
+        // After repeated failures the order is meant to change, and after a lack of memory the largest node leads.
+        if (run.retries.turn() > 0 || run.retries.coresForMemory() > 0) {
+            return seats;
+        }
         Map<Host, Seat> unplaced = new LinkedHashMap<>();
         seats.forEach(seat -> unplaced.put(seat.host(), seat));
         @Nullable Seat[] places = new Seat[seats.size()];
@@ -92,16 +87,39 @@ final class Placement {
 
     /** Puts a run's former hosts first, or tries another order each time that it fails again. */
     static List<Host> preferredBy(Run run, List<Host> hosts) {
-        if (run.formerHosts.isEmpty()) {
-            return hosts;
-        }
         List<Host> ordered = new ArrayList<>(hosts);
-        if (run.setbacks.turn() == 0) {
-            Set<Host> former = new HashSet<>(run.formerHosts);
-            ordered.sort(Comparator.comparing(host -> !former.contains(host)));
+        if (run.retries.turn() > 0) {
+            Collections.shuffle(ordered, new SplittableRandom(run.retries.turn()));
+        } else if (run.retries.coresForMemory() > 0) {
+            ordered.sort(Comparator.<Host>comparingLong(host -> -host.memoryBytes() / (1 + host.heldCores))
+                    .thenComparing(BEST_FIRST));
         } else {
-            Collections.shuffle(ordered, new SplittableRandom(run.setbacks.turn()));
+            Set<Host> former = new HashSet<>(run.formerHosts);
+            ordered.sort(Comparator.<Host, Boolean>comparing(host -> !former.contains(host))
+                    .thenComparing(BEST_FIRST));
         }
         return ordered;
+    }
+
+    /** Chooses the node where a further task does least harm: outside any group, and working for the busiest owner. */
+    private static Host toShare(List<Host> usable) {
+        Multiset<Owner> load = HashMultiset.create();
+        usable.forEach(host -> host.attempts.keySet().forEach(attempt -> load.add(attempt.payer.owner)));
+        return Collections.min(
+                usable,
+                Comparator.<Host, Boolean>comparing(host -> host.largestGroup() > 1)
+                        .thenComparingInt(host -> host.heldCores - host.cores())
+                        .thenComparingInt(host -> -host.attempts.keySet().stream()
+                                .mapToInt(attempt -> load.count(attempt.payer.owner))
+                                .min()
+                                .orElse(0))
+                        .thenComparing(BEST_FIRST));
+    }
+
+    private static List<Seat> seatsOf(Map<Host, Integer> threads) {
+        return threads.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> new Seat(entry.getKey(), entry.getValue()))
+                .toList();
     }
 }

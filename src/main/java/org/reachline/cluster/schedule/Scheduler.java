@@ -24,14 +24,10 @@ public final class Scheduler {
     private final Lead lead;
     private final Fleet fleet;
     private final Drivers drivers;
-    private final Waiting waiting = new Waiting();
-    private final Arrivals arrivals = new Arrivals();
+    private final ActivityLog log = new ActivityLog();
     private final Runs runs;
     private final Attempts attempts;
-    private final Dispatcher dispatcher;
-    private final Trials trials;
-    private final Growth growth;
-    private final Preemption preemption;
+    private final CoreSharing sharing;
     private final Takeover takeover;
 
     /** The unfinished jobs of earlier leads. Until they end, any checkpoint in the catalog may yet be asked for. */
@@ -44,12 +40,9 @@ public final class Scheduler {
         this.lead = lead;
         fleet = new Fleet(lead.self().name());
         drivers = new Drivers(lead.jobs(), lead.environment());
-        runs = new Runs(lead.checkpoints(), waiting);
-        attempts = new Attempts(lead, fleet, runs, waiting);
-        dispatcher = new Dispatcher(fleet, waiting, attempts, arrivals);
-        trials = new Trials(waiting, attempts);
-        growth = new Growth(attempts, arrivals);
-        preemption = new Preemption(attempts);
+        runs = new Runs(lead.checkpoints());
+        attempts = new Attempts(lead, fleet, runs, log);
+        sharing = new CoreSharing(fleet, runs, attempts);
         takeover = new Takeover(now());
         lead.jobs()
                 .newest()
@@ -57,6 +50,10 @@ public final class Scheduler {
                 .toList()
                 .reversed()
                 .forEach(entry -> inherited.add(add(entry)));
+        if (lead.jobs().newest().findAny().isPresent()) {
+            // Nothing tells how many nodes the earlier leaders had.
+            fleet.expect(Integer.MAX_VALUE, now());
+        }
         takingOver = !inherited.isEmpty();
         if (inherited.isEmpty()) {
             runs.forgetUnclaimedCheckpoints();
@@ -68,7 +65,6 @@ public final class Scheduler {
         boolean fresh =
                 !entry.ended().isDone() && drivers.find(entry.job().id()).isEmpty();
         if (fresh) {
-            arrivals.admitted(now());
             add(entry);
         }
         return fresh;
@@ -77,11 +73,10 @@ public final class Scheduler {
     public void join(Report.Hello hello, Consumer<Order> orders) {
         fleet.add(new Host(hello, orders));
         takeover.joined(now());
-        growth.joined(now());
     }
 
     public void leave(String node) {
-        Host host = fleet.remove(node);
+        Host host = fleet.remove(node, now());
         takeover.lose(host);
         drivers.lose(host);
         attempts.lose(host);
@@ -93,39 +88,28 @@ public final class Scheduler {
         host.heardMillis = now();
         host.vitals = vitals;
         vitals.progress()
-                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> attempt.report(progress)));
+                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> attempt.progress = progress));
         reports.forEach(report -> handle(host, report));
     }
 
-    /** Starts all that can start. */
+    /** Starts all that can start, and moves cores between the tasks. */
     public void dispatch() {
-        waiting.wake(now());
         if (!takingOver) {
             List<Host> usable = fleet.usable(now());
             drivers.dispatch(() -> fleet.offCatalog(usable));
-            dispatcher.dispatch(usable, now());
-            trials.start(usable, now());
+            sharing.share(usable, now());
         }
     }
 
-    /** Moves cores between running attempts and the queue. */
+    /** Takes in the progress of the attempts, and the passing of time. */
     public void review() {
         if (takingOver && takeover.over(now())) {
             takeover.release().forEach(held -> handleAttempt(held.host(), held.report()));
             takingOver = false;
         }
         fleet.setCatalog(lead.catalogMembers().get());
-        runs.estimate();
-        dispatcher.weigh(runs.all());
-        trials.review(now());
-        preemption.endOverdueSuspensions(now());
-        List<Host> usable = fleet.usable(now());
-        if (!waiting.queue().isEmpty()) {
-            int totalCores = usable.stream().mapToInt(Host::cores).sum();
-            preemption.makeRoom(waiting.queue().first().job(), dispatcher.queueWait(now()), totalCores, now());
-        } else {
-            growth.grow(usable, now());
-        }
+        attempts.review();
+        log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
     }
 
     /** Tells whether the workers have had time to find this leader. */
@@ -156,8 +140,12 @@ public final class Scheduler {
                 drivers.undriven(),
                 drivers.driven(),
                 lead.jobs().endedJobs(),
-                waiting.size(),
+                waitingRuns(),
                 attempts.all().size());
+    }
+
+    private int waitingRuns() {
+        return runs.all().size() - attempts.all().size();
     }
 
     private Job add(LedgerEntry entry) {
@@ -206,7 +194,7 @@ public final class Scheduler {
                     job.reply(known);
                 }
             }
-            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(runs::confirm);
+            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(run -> run.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
@@ -231,7 +219,7 @@ public final class Scheduler {
 
     private void withdraw(Job job, Run run) {
         if (runs.withdraw(job, run)) {
-            Optional.ofNullable(run.attempt).ifPresent(attempts::stop);
+            Optional.ofNullable(run.attempt).ifPresent(attempt -> attempts.stop(attempt, "withdrawn"));
             runs.remove(run);
         }
     }

@@ -7,10 +7,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.reachline.check.Failures;
+import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Progress;
@@ -22,23 +24,25 @@ import org.reachline.task.Progress;
 final class CoordinatedAttempt implements CheckpointLog {
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
 
-    private final Order.Start order;
+    private final List<byte[]> checkpoints;
     private final Environment environment;
     private final Consumer<Report> reports;
     private final SortedMap<Integer, PendingCommit> pending = new TreeMap<>();
+    private AttemptSpec spec;
     private int commits;
     private Optional<Engine.Coordinator> coordinator = Optional.empty();
     private Optional<Report> ended = Optional.empty();
 
     CoordinatedAttempt(Order.Start order, Environment environment, Consumer<Report> reports) {
-        this.order = order;
+        this.spec = order.attempt();
+        this.checkpoints = order.checkpoints();
         this.environment = environment;
         this.reports = reports;
     }
 
     void start(Engine engine) {
         try {
-            Engine.Coordinator started = engine.start(order.attempt(), this);
+            Engine.Coordinator started = engine.start(spec, this);
             coordinator = Optional.of(started);
             environment.when(started.ending(), this::end, failure -> end(crash(failure)));
         } catch (RuntimeException | Error failure) {
@@ -48,6 +52,11 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     Progress progress() {
         return coordinator.map(Engine.Coordinator::progress).orElse(Progress.NONE);
+    }
+
+    void resize(List<Assignment.Member> members) {
+        spec = spec.withMembers(members);
+        coordinator.ifPresent(running -> running.resize(members));
     }
 
     void suspend() {
@@ -70,14 +79,14 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     /** Says it all again, in a new session. */
     void repeat() {
-        reports.accept(new Report.Running(order.attempt()));
+        reports.accept(new Report.Running(spec));
         pending.values().forEach(commit -> reports.accept(commit.report()));
         ended.ifPresent(reports);
     }
 
     @Override
     public List<byte[]> entries() {
-        return order.checkpoints();
+        return checkpoints;
     }
 
     @Override
@@ -88,8 +97,7 @@ final class CoordinatedAttempt implements CheckpointLog {
                 refuse(durable);
                 return;
             }
-            Report.Commit report = new Report.Commit(
-                    order.attempt().task().run(), order.attempt().number(), commits++, entry);
+            Report.Commit report = new Report.Commit(spec.task().run(), spec.number(), commits++, entry);
             pending.put(report.index(), new PendingCommit(report, durable));
             reports.accept(report);
         });
@@ -103,8 +111,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     }
 
     private void report(TaskEnding ending) {
-        ended = Optional.of(new Report.AttemptEnded(
-                order.attempt().task().run(), order.attempt().number(), ending));
+        ended = Optional.of(new Report.AttemptEnded(spec.task().run(), spec.number(), ending));
         ended.ifPresent(reports);
     }
 

@@ -10,6 +10,7 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
@@ -43,6 +44,8 @@ public interface Engine {
         CompletableFuture<TaskEnding> ending();
 
         Progress progress();
+
+        void resize(List<Assignment.Member> members);
 
         void suspend();
 

@@ -104,6 +104,8 @@ public final class Worker {
                 attempts.put(start.attempt().number(), attempt);
                 attempt.start(engine);
             }
+            case Order.Resize resize ->
+                attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
             case Order.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
             case Order.Committed(long number, int index) ->
                 attempt(number).ifPresent(attempt -> attempt.committed(index));

@@ -69,6 +69,14 @@ public final class LocalExplorer implements AutoCloseable {
                                 run, lock, error != null && error.getCause() instanceof InterruptedAttemptException)));
     }
 
+    /** Deletes the files that a suspended exploration of this task has left. */
+    public synchronized void discard(byte[] task) {
+        if (locks != null && locks.isOpen()) {
+            FileLock lock = lockRunOf(task);
+            release(HexFormat.of().toHexDigits(lock.position()), lock, false);
+        }
+    }
+
     /** Leaves out of the work the states that an earlier check explored. */
     private static Outcome withOwnWork(Outcome outcome) {
         Work work = outcome.work();

@@ -3,47 +3,60 @@ package org.reachline.check.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
+import org.reachline.check.FakeRun;
+import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
-import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.Savings;
+import org.reachline.check.TaskStarter;
+import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.store.Store;
+import org.reachline.schedule.Estimate;
 import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+import org.reachline.task.Progress.Phase;
 import org.reachline.task.Work;
 
 @Timeout(60)
 final class LocalRunnerTest {
-    private static final CheckOptions NO_REUSE =
-            new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000);
-    private static final Outcome OUTCOME = new Outcome(true, List.of(), List.of(), Work.NONE);
-    private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
+    private static final Answer ANSWER =
+            new Answer(new Outcome(true, List.of(), List.of(), Work.NONE), Source.EXPLORED, List.of());
+    private static final Progress LONG_SEARCH = new Progress(1, 1, Phase.SEARCHING, 100_000, 64, 0);
 
-    private final List<BlockingQueue<FakeExploration>> attempts =
+    private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
+    private final List<BlockingQueue<FakeRun>> attempts =
             List.of(new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
+    private final BlockingQueue<Integer> discarded = new LinkedBlockingQueue<>();
+    private final AtomicLong clockMillis = new AtomicLong();
+
+    /** How far the clock moves each time that it is read. */
+    private volatile long stepMillis;
 
     @Test
     void aTaskThatRanOutOfMemoryBesideAnotherRunsAgainAlone() throws InterruptedException {
         try (LocalRunner runner = runner(2)) {
             TaskRun victim = startNeeded(runner, 0);
             TaskRun glutton = startNeeded(runner, 1);
-            FakeExploration first = attempts.get(0).take();
-            FakeExploration second = attempts.get(1).take();
+            FakeRun first = attempts.get(0).take();
+            FakeRun second = attempts.get(1).take();
 
-            first.outcome().completeExceptionally(full);
-            second.outcome().complete(OUTCOME);
-            attempts.get(0).take().outcome().complete(OUTCOME);
+            fail(first, full);
+            answer(second, ANSWER);
+            FakeRun alone = attempts.get(0).take();
+            answer(alone, ANSWER);
 
-            assertThat(victim.answer().join().outcome()).isEqualTo(OUTCOME);
-            assertThat(glutton.answer().join().outcome()).isEqualTo(OUTCOME);
+            assertThat(alone.exploration().threads()).isEqualTo(2);
+            assertThat(victim.answer().join()).isEqualTo(ANSWER);
+            assertThat(glutton.answer().join()).isEqualTo(ANSWER);
         }
     }
 
@@ -52,14 +65,14 @@ final class LocalRunnerTest {
         try (LocalRunner runner = runner(2)) {
             TaskRun victim = startNeeded(runner, 0);
             TaskRun glutton = startNeeded(runner, 1);
-            FakeExploration first = attempts.get(0).take();
-            attempts.get(1).take().outcome().complete(OUTCOME);
+            FakeRun first = attempts.get(0).take();
+            answer(attempts.get(1).take(), ANSWER);
             glutton.answer().join();
 
-            first.outcome().completeExceptionally(full);
-            attempts.get(0).take().outcome().complete(OUTCOME);
+            fail(first, full);
+            answer(attempts.get(0).take(), ANSWER);
 
-            assertThat(victim.answer().join().outcome()).isEqualTo(OUTCOME);
+            assertThat(victim.answer().join()).isEqualTo(ANSWER);
         }
     }
 
@@ -67,78 +80,140 @@ final class LocalRunnerTest {
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
         try (LocalRunner runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
-            attempts.get(0).take().outcome().completeExceptionally(full);
+            fail(attempts.get(0).take(), full);
             assertThatThrownBy(run.answer()::join).hasCause(full);
         }
     }
 
     @Test
-    void aSpeculativeTaskGivesWayToANeededOneAndRunsAgainOnceConfirmed() throws InterruptedException {
+    void aSpeculativeTaskGivesWayToANeededOneAndRunsAgainAfterIt() throws InterruptedException {
+        stepMillis = 200;
         try (LocalRunner runner = runner(1)) {
-            TaskRun speculative = runner.start(new byte[] {0}, NO_REUSE);
-            FakeExploration early = attempts.get(0).take();
+            TaskRun speculative = runner.start(new byte[] {0}, CheckOptions.DEFAULT, Estimate.UNKNOWN);
+            FakeRun early = attempts.get(0).take();
+            early.shown().set(LONG_SEARCH);
 
             startNeeded(runner, 1);
-            FakeExploration needed = attempts.get(1).take();
-            assertThat(early.outcome()).isCompletedExceptionally();
+            FakeRun needed = attempts.get(1).take();
+            endAtCheckpoint(early);
+            answer(needed, ANSWER);
 
-            speculative.confirm();
-            needed.outcome().complete(OUTCOME);
-            attempts.get(0).take().outcome().complete(OUTCOME);
-            assertThat(speculative.answer().join().outcome()).isEqualTo(OUTCOME);
+            answer(attempts.get(0).take(), ANSWER);
+            assertThat(speculative.answer().join()).isEqualTo(ANSWER);
         }
     }
 
     @Test
-    void aLongExplorationGrowsIntoIdleThreadsAndReportsNoResumption() throws InterruptedException {
+    void aLongSearchGrowsInPlaceAndShrinksForAnother() throws InterruptedException {
+        stepMillis = 200;
         try (LocalRunner runner = runner(8)) {
-            TaskRun run = startNeeded(runner, 0);
-            FakeExploration small = attempts.get(0).take();
-            assertThat(small.threads()).isEqualTo(1);
-            small.suspended().join();
-            small.outcome().completeExceptionally(new InterruptedAttemptException("suspended"));
+            startNeeded(runner, 0);
+            FakeRun first = attempts.get(0).take();
+            assertThat(first.exploration().threads()).isEqualTo(1);
+            first.shown().set(LONG_SEARCH);
+            assertThat(first.sizes().take()).isEqualTo(8);
 
-            FakeExploration grown = attempts.get(0).take();
-            grown.outcome().complete(new Outcome(true, List.of(), List.of(), new Work(70, 0, 0, 0, 30, 0)));
-
-            assertThat(grown.threads()).isEqualTo(8);
-            assertThat(run.answer().join().outcome().work()).isEqualTo(new Work(100, 0, 0, 0, 0, 0));
+            startNeeded(runner, 1);
+            answer(attempts.get(1).take(), ANSWER);
+            assertThat(first.sizes().take()).isLessThan(8);
+            assertThat(first.exploration().suspended()).isNotDone();
+            answer(first, ANSWER);
         }
     }
 
     @Test
-    void anEndlessExplorationLetsAWaitingTaskRunAndThenResumes() throws InterruptedException {
+    void anEndlessSearchLetsAWaitingTaskRunAndThenResumes() throws InterruptedException {
         try (LocalRunner runner = runner(1)) {
-            TaskRun endless = startNeeded(runner, 0);
-            TaskRun brief = startNeeded(runner, 1);
-            FakeExploration firstTurn = attempts.get(0).take();
-            firstTurn.suspended().join();
-            firstTurn.outcome().completeExceptionally(new InterruptedAttemptException("suspended"));
+            TaskRun endless = suspendedForAnother(runner);
+            answer(attempts.get(1).take(), ANSWER);
 
-            attempts.get(1).take().outcome().complete(OUTCOME);
-            assertThat(brief.answer().join().outcome()).isEqualTo(OUTCOME);
-
-            attempts.get(0)
-                    .take()
-                    .outcome()
-                    .complete(new Outcome(true, List.of(), List.of(), new Work(70, 0, 0, 0, 30, 0)));
+            answer(attempts.get(0).take(), ANSWER.withWork(new Work(70, 0, 0, 0, 30, 0)));
             assertThat(endless.answer().join().outcome().work()).isEqualTo(new Work(100, 0, 0, 0, 0, 0));
         }
     }
 
+    @Test
+    void theCheckpointOfASuspendedTaskIsDeletedWhenTheTaskIsNoLongerWanted() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            suspendedForAnother(runner).cancel();
+            assertThat(discarded.take()).isZero();
+            answer(attempts.get(1).take(), ANSWER);
+        }
+    }
+
+    @Test
+    void closingWaitsUntilASearchThatLostToCompositionHasClearedAway() throws InterruptedException {
+        LocalRunner runner = runner(1);
+        TaskRun run = startNeeded(runner, 0);
+        FakeRun attempt = attempts.get(0).take();
+        attempt.answer().complete(ANSWER);
+        assertThat(run.answer().join()).isEqualTo(ANSWER);
+
+        Thread closing = Thread.ofPlatform().start(runner::close);
+        assertThat(closing.join(Duration.ofMillis(300))).isFalse();
+        attempt.exploration().cancel();
+        closing.join();
+    }
+
+    @Test
+    void aTaskThatMakesNoProgressFails() throws InterruptedException {
+        stepMillis = 2_000;
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            assertThatThrownBy(run.answer()::join).hasRootCauseMessage("no progress for 120 s while preparing");
+            assertThatThrownBy(attempts.get(0).take().answer()::join).hasRootCauseMessage("cancelled");
+        }
+    }
+
+    private TaskRun suspendedForAnother(LocalRunner runner) throws InterruptedException {
+        stepMillis = 200;
+        TaskRun endless = startNeeded(runner, 0);
+        FakeRun firstTurn = attempts.get(0).take();
+        firstTurn.shown().set(LONG_SEARCH);
+        runner.start(new byte[] {1}, CheckOptions.DEFAULT, new Estimate(5_000, 1))
+                .confirm();
+        endAtCheckpoint(firstTurn);
+        return endless;
+    }
+
     private LocalRunner runner(int threads) {
-        LocalEngine engine = (task, _, count) -> {
-            FakeExploration exploration = new FakeExploration(count);
-            attempts.get(task[0]).add(exploration);
-            return exploration;
+        TaskStarter planner = (task, _, members, explorer) -> {
+            FakeRun run = new FakeRun(explorer.apply(members));
+            attempts.get(task[0]).add(run);
+            return run;
         };
-        return new LocalRunner(
-                new Planner(Store.NONE, new MemoryPool(0), Savings.forCommand(threads)), engine, threads, () -> true);
+        LocalEngine engine = new LocalEngine() {
+            @Override
+            public Exploration start(byte[] task, CheckOptions options, int count) {
+                return new FakeExploration(count);
+            }
+
+            @Override
+            public void discard(byte[] task) {
+                discarded.add((int) task[0]);
+            }
+        };
+        return new LocalRunner(planner, engine, threads, 1 << 30, () -> true, () -> clockMillis.addAndGet(stepMillis));
     }
 
     private static TaskRun startNeeded(LocalRunner runner, int task) {
-        TaskRun run = runner.start(new byte[] {(byte) task}, NO_REUSE);
+        TaskRun run = runner.start(new byte[] {(byte) task}, CheckOptions.DEFAULT, Estimate.UNKNOWN);
         run.confirm();
         return run;
+    }
+
+    private static void answer(FakeRun attempt, Answer answer) {
+        attempt.exploration().outcome().complete(answer.outcome());
+        attempt.answer().complete(answer);
+    }
+
+    private static void fail(FakeRun attempt, RuntimeException failure) {
+        attempt.exploration().outcome().completeExceptionally(failure);
+        attempt.answer().completeExceptionally(failure);
+    }
+
+    private static void endAtCheckpoint(FakeRun attempt) {
+        attempt.exploration().suspended().join();
+        fail(attempt, new InterruptedAttemptException("suspended"));
     }
 }

@@ -56,12 +56,13 @@ class DriverFailureTest {
     }
 
     @Test
-    void anAttemptThatNeverStartsFailsItsJobWithTheCause() {
+    void anAttemptThatNeverStartsFailsItsJobWithTheCauseAfterThreeTries() {
         Simulation cluster = Simulation.settled(1);
         cluster.nodes.getFirst().failingStarts = Integer.MAX_VALUE;
         SimulatedClient client = submit(cluster);
         cluster.finish(LIMIT_MILLIS);
         assertThat(((Result.Unanswered) client.result()).error()).contains("StackOverflowError");
+        assertThat(Integer.MAX_VALUE - cluster.nodes.getFirst().failingStarts).isEqualTo(3);
     }
 
     private static SimulatedClient submit(Simulation cluster) {

@@ -106,7 +106,8 @@ class FaultSimulationTest {
         long states = !entered && random.nextBoolean()
                 ? SimulatedTask.UNBOUNDED
                 : (long) Math.pow(10, random.nextDouble(2, 7.5));
-        return new SimulatedTask(id, states, entered && random.nextBoolean(), entered);
+        SimulatedTask task = SimulatedTask.of(id, (double) states);
+        return !entered ? task.neverEntered() : random.nextBoolean() ? task.forecast(1) : task;
     }
 
     private static void strike(Simulation simulation) {
@@ -116,7 +117,11 @@ class FaultSimulationTest {
         long millis = time.random.nextLong(200, 10_000);
         switch (time.random.nextInt(7)) {
             case 0, 1 -> {
-                node.crash();
+                if (time.chance(0.5)) {
+                    node.crash();
+                } else {
+                    node.kill();
+                }
                 time.after(millis, node::restart);
             }
             case 2, 3 -> node.pause(millis);

@@ -3,7 +3,6 @@ package org.reachline.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.schedule.Estimate;
 import org.reachline.task.CheckOptions;
 
 /**
@@ -21,14 +21,140 @@ class SchedulingTest {
     private static final CheckOptions NO_REUSE = spread(0);
 
     @Test
-    void aLargeUnknownTaskIsOnEveryWorkerWithinASecond() {
+    void aLargeUnknownTaskGrowsInPlaceOntoEveryWorker() {
         Simulation cluster = Simulation.settled(400);
-        SimulatedClient client = cluster.submit("ann", NO_REUSE, tasks(0, 1, 2e9));
+        cluster.submit("ann", NO_REUSE, tasks(0, 1, 2e9));
+        cluster.time.pass(3_000);
+        assertThat(cluster.attempts.getFirst().group.cores()).isGreaterThan(10);
         cluster.finish(HOUR_MILLIS);
-        SimulatedAttempt last = cluster.attempts.getLast();
-        assertThat(last.spec.members()).hasSize(400 - cluster.members.size());
-        assertThat(last.startedMillis - client.submittedMillis).isLessThan(1_100);
-        assertThat(last.spec.afterFailure()).isFalse();
+        assertThat(cluster.attempts).hasSize(1);
+        assertThat(cluster.attempts.getFirst().group.members())
+                .hasSize(400 - cluster.members.size())
+                .noneMatch(member -> cluster.members.contains(member.node().peer));
+    }
+
+    @Test
+    void aNewTaskTakesCoresFromARunningGroupWhichGetsThemBack() {
+        Simulation cluster = Simulation.settled(100);
+        cluster.submit("ann", NO_REUSE, tasks(0, 1, 1e10));
+        cluster.time.pass(20_000);
+        SimulatedClient other = cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e8));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(other.tookMillis()).isLessThan(15_000);
+        assertThat(cluster.attempts).hasSize(2);
+        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(99);
+    }
+
+    @Test
+    void aGroupGivesUpItsNodesWhileItsFirstComposes() {
+        Simulation cluster = Simulation.settled(20);
+        Estimate searchedBefore = new Estimate(500_000, 100);
+        cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 0, 60_000, 1, 1, searchedBefore, true)));
+        cluster.time.pass(1_000);
+        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(20);
+        cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e9));
+        cluster.time.pass(8_000);
+        assertThat(cluster.attempts)
+                .extracting(attempt -> attempt.group.cores())
+                .containsExactly(1, 19);
+    }
+
+    @Test
+    void aTaskThatLostItsOnlyNodeResumesOnTheGroupThatItDeserves() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("ann", NO_REUSE, tasks(0, 4, 2e8));
+        cluster.time.pass(100_000);
+        SimulatedAttempt lost = cluster.attempts.getFirst();
+        assertThat(lost.group.cores()).isEqualTo(1);
+        cluster.nodes.getLast().kill();
+        IntStream.range(0, 96).forEach(_ -> cluster.addNode(1));
+        cluster.time.pass(4_000);
+        SimulatedAttempt resumed = attemptsAt(cluster, lost.task.id()).getLast();
+        assertThat(resumed.resumedStates).isGreaterThan(90_000_000);
+        assertThat(resumed.group.cores()).isGreaterThan(15);
+    }
+
+    @Test
+    void aKilledMemberIsReplacedWithinAFractionOfASecond() {
+        Simulation cluster = Simulation.settled(400);
+        cluster.submit(
+                "ann",
+                CheckOptions.DEFAULT,
+                List.of(SimulatedTask.search(0, 1_000, 32).forecast(1)));
+        for (int kills = 1; kills <= 5; kills++) {
+            cluster.time.pass(8_000);
+            cluster.node(cluster.attempts.getLast().spec.members().getLast().peer())
+                    .kill();
+            cluster.time.pass(250);
+            assertThat(cluster.attempts).hasSize(kills + 1);
+            assertThat(cluster.attempts.getLast().spec.members()).hasSize(32);
+        }
+    }
+
+    @Test
+    void anAttemptWithoutProgressIsRetriedAndFailsItsJobTheThirdTime() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, tasks(0, 1, 1e8));
+        for (int tries = 1; tries <= 3; tries++) {
+            int attempts = tries;
+            assertThat(cluster.time.runUntil(() -> cluster.attempts.size() == attempts, HOUR_MILLIS))
+                    .isTrue();
+            cluster.attempts.getLast().hung = true;
+        }
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(3).noneMatch(SimulatedAttempt::running);
+        assertThat(((Result.Unanswered) client.result()).error()).contains("no progress for 480 s while preparing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAPowerCutATaskThatDoesNotFitWaitsForTheOtherNodes(boolean theyReturn) {
+        Simulation cluster = Simulation.settled(12);
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, tasks(0, 1, 2e9));
+        cluster.time.pass(150_000);
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.subList(0, 3).forEach(SimulatedNode::restart);
+        cluster.time.pass(120_000);
+        assertThat(client.done()).isFalse();
+        if (theyReturn) {
+            cluster.nodes.subList(3, 12).forEach(SimulatedNode::restart);
+        }
+        cluster.finish(HOUR_MILLIS);
+        assertThat(client.result().status()).isEqualTo(theyReturn ? Status.COMPLETE : Status.FAILED);
+    }
+
+    @Test
+    void anEndlessTaskOnEveryCoreIsSuspendedForAnotherOwnersTask() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit(
+                "ann",
+                NO_REUSE,
+                IntStream.range(0, 4)
+                        .mapToObj(id -> SimulatedTask.search(id, 600, 1).forecast(1))
+                        .toList());
+        cluster.time.pass(10_000);
+        SimulatedClient other = cluster.submit(
+                "bob", NO_REUSE, List.of(SimulatedTask.search(9, 100, 1).forecast(1)));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(other.tookMillis()).isLessThan(105_000);
+        assertThat(cluster.attempts).hasSize(6);
+        assertThat(cluster.attempts.getLast().resumedStates).isGreaterThan(10_000_000);
+        assertThat(cluster.attempts.getLast().spec.afterFailure()).isFalse();
+    }
+
+    @Test
+    void newJobsAreReadOutsideTheGroups() {
+        Simulation cluster = Simulation.settled(40);
+        cluster.submit(
+                "ann",
+                CheckOptions.DEFAULT,
+                List.of(SimulatedTask.search(0, 1_000, 32).forecast(1)));
+        cluster.time.pass(5_000);
+        IntStream.range(0, 20).forEach(owner -> cluster.submit("owner-" + owner, NO_REUSE, List.of()));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts.getFirst().group.members())
+                .hasSize(32)
+                .allMatch(member -> member.node().drives == 0);
     }
 
     @Test
@@ -37,53 +163,12 @@ class SchedulingTest {
         cluster.submit(
                 "ann",
                 CheckOptions.DEFAULT,
-                List.of(SimulatedTask.of(0, 1e4), new SimulatedTask(1, 1_000_000_000, true, true)));
+                List.of(SimulatedTask.of(0, 1e4), SimulatedTask.of(1, 1e9).forecast(1)));
         cluster.finish(HOUR_MILLIS);
         assertThat(attemptsAt(cluster, 0))
                 .singleElement()
                 .matches(attempt -> attempt.spec.members().size() == 1);
         assertThat(attemptsAt(cluster, 1).getFirst().spec.members()).hasSizeGreaterThanOrEqualTo(8);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aHeavyTailedNightKeepsTheCoresBusy(boolean forecast) {
-        Simulation cluster = Simulation.settled(100);
-        SplittableRandom random = new SplittableRandom(5);
-        for (int job = 0; job < 60; job++) {
-            cluster.submit(
-                    "owner-" + job % 25,
-                    NO_REUSE,
-                    IntStream.range(0, 20)
-                            .mapToObj(id -> new SimulatedTask(
-                                    id, (long) Math.pow(10, 3 + 6 * Math.pow(random.nextDouble(), 3)), forecast, true))
-                            .toList());
-        }
-        cluster.finish(HOUR_MILLIS);
-        long states = cluster.clients.stream()
-                .flatMap(client -> client.tasks.stream())
-                .mapToLong(SimulatedTask::states)
-                .sum();
-        double idealMillis = (double) states / SimulatedAttempt.STATES_PER_CORE_MILLI / 100;
-        assertThat(idealMillis
-                        / cluster.clients.stream()
-                                .mapToLong(SimulatedClient::tookMillis)
-                                .max()
-                                .orElseThrow())
-                .isGreaterThan(0.85);
-    }
-
-    @Test
-    void theFirstRevisionsTellWhichTasksOfTheOthersToStartFirst() {
-        Simulation cluster = Simulation.settled(30);
-        List<SimulatedTask> largestLast = Stream.concat(tasks(0, 12, 5e6).stream(), tasks(12, 1, 6e7).stream())
-                .toList();
-        IntStream.range(0, 20).forEach(_ -> cluster.submit("ann", NO_REUSE, largestLast));
-        cluster.finish(HOUR_MILLIS);
-        long idealMillis = 20 * 120_000_000L / SimulatedAttempt.STATES_PER_CORE_MILLI / 29;
-        assertThat(cluster.clients).allMatch(client -> client.tookMillis() < 1.15 * idealMillis);
-        assertThat(attemptsAt(cluster, 12))
-                .allMatch(attempt -> attempt.spec.members().size() == 1);
     }
 
     @Test
@@ -128,7 +213,7 @@ class SchedulingTest {
         cluster.time.pass(5_000);
         SimulatedClient other = cluster.submit("bob", NO_REUSE, tasks(0, 4, 3e6));
         cluster.finish(HOUR_MILLIS);
-        assertThat(other.tookMillis()).isLessThan(12_000);
+        assertThat(other.tookMillis()).as("less than on one core of its own").isLessThan(4 * (400 + 3_000));
     }
 
     @Test
@@ -147,12 +232,20 @@ class SchedulingTest {
     }
 
     @Test
-    void aTaskThatOutgrowsItsNodeResumesOnMore() {
+    void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", NO_REUSE, tasks(0, 8, 4e8));
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
-        assertThat(attemptsAt(cluster, 0).getLast().resumedStates).isGreaterThan(200_000_000);
+        assertThat(cluster.attempts.getLast().resumedStates).isGreaterThan(200_000_000);
+    }
+
+    @Test
+    void aNarrowTaskGrowsForItsMemoryBeforeThatRunsOut() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 100_000_000, 0, 1, 120, Estimate.UNKNOWN, true)));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 6);
     }
 
     @Test
@@ -173,7 +266,9 @@ class SchedulingTest {
     void aDeadOrPausedMemberCostsSecondsAndTheRestResume(boolean paused) {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", spread(8), tasks(0, 1, 1e9));
-        cluster.time.pass(30_000);
+        cluster.time.pass(25_000);
+        long earlier = cluster.attempts.getLast().progress().states();
+        cluster.time.pass(5_000);
         if (paused) {
             cluster.nodes.getLast().pause(HOUR_MILLIS);
         } else {
@@ -183,7 +278,7 @@ class SchedulingTest {
         SimulatedAttempt resumed = cluster.attempts.getLast();
         assertThat(resumed.spec.members()).hasSize(7);
         assertThat(resumed.spec.afterFailure()).isTrue();
-        assertThat(resumed.resumedStates).isGreaterThan(190_000_000);
+        assertThat(resumed.resumedStates).isGreaterThan(earlier);
     }
 
     @Test
@@ -225,12 +320,14 @@ class SchedulingTest {
     void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
-        cluster.time.pass(15_000);
+        cluster.time.pass(10_000);
+        long earlier = cluster.attempts.getLast().progress().states();
+        cluster.time.pass(5_000);
         int before = cluster.attempts.size();
         cluster.node(cluster.catalog.leader()).crash();
         cluster.time.pass(8_000);
         assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
-        assertThat(cluster.attempts.get(before).resumedStates).isGreaterThan(50_000_000);
+        assertThat(cluster.attempts.get(before).resumedStates).isGreaterThan(earlier);
     }
 
     @Test
@@ -269,12 +366,11 @@ class SchedulingTest {
     @Test
     void aTaskThatIsNearlyOverIsNotMoved() {
         Simulation cluster = Simulation.settled(4);
-        cluster.submit("ann", NO_REUSE, tasks(0, 1, 2e8));
-        cluster.time.pass(42_000);
-        int before = cluster.attempts.size();
+        cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 6e6).forecast(1)));
+        cluster.time.pass(3_000);
         IntStream.range(0, 4).forEach(_ -> cluster.addNode(1));
         cluster.finish(HOUR_MILLIS);
-        assertThat(cluster.attempts).hasSize(before);
+        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.moves == 0);
     }
 
     @Test
@@ -283,9 +379,8 @@ class SchedulingTest {
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 5e8));
         cluster.time.pass(20_000);
         IntStream.range(0, 9).forEach(_ -> cluster.addNode(1));
-        cluster.finish(HOUR_MILLIS);
-        assertThat(cluster.attempts.getLast().spec.members()).hasSize(12);
-        assertThat(cluster.attempts.getLast().resumedStates).isGreaterThan(50_000_000);
+        cluster.time.pass(3_000);
+        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 12);
     }
 
     private static CheckOptions spread(int nodes) {

@@ -40,24 +40,9 @@ final class SimulatedEngine implements Engine {
         if (life.node().tooLarge.contains(job.model())) {
             return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
         }
-        List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
-        for (SimulatedTask task : Cbor.read(job.unpack().sources().files().get("main"), SimulatedTask[].class)) {
-            TaskSpec spec = TaskSpec.of(
-                    Cbor.write(task),
-                    job.options(),
-                    job.options().reuse() ? "" : job.id(),
-                    task.forecast() ? task.states() : 0,
-                    task.id());
-            CompletableFuture<Order.Reply> reply = requests.ask(spec, task.entered());
-            if (task.entered()) {
-                replies.add(reply);
-            } else {
-                life.after(simulation.time.random.nextInt(3_000), () -> requests.withdraw(spec.run()));
-            }
-        }
-        CompletableFuture<JobEnding> ending = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> JobEnding.of(result(
-                        job, replies.stream().map(CompletableFuture::join).toList())));
+        CompletableFuture<Void> read = new CompletableFuture<>();
+        life.read(() -> read.complete(null));
+        CompletableFuture<JobEnding> ending = read.thenCompose(_ -> pursue(job, requests));
         Result cancelled = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "its driver was stopped");
         return new Driver(ending, () -> ending.complete(JobEnding.of(cancelled)));
     }
@@ -96,6 +81,23 @@ final class SimulatedEngine implements Engine {
     @Override
     public long freeDiskBytes() {
         return life.node().diskFull ? 0 : Long.MAX_VALUE;
+    }
+
+    private CompletableFuture<JobEnding> pursue(JobSpec job, TaskRequests requests) {
+        List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
+        for (SimulatedTask task : Cbor.read(job.unpack().sources().files().get("main"), SimulatedTask[].class)) {
+            TaskSpec spec = TaskSpec.of(
+                    Cbor.write(task), job.options(), job.options().reuse() ? "" : job.id(), task.estimate());
+            CompletableFuture<Order.Reply> reply = requests.ask(spec, task.entered());
+            if (task.entered()) {
+                replies.add(reply);
+            } else {
+                life.after(simulation.time.random.nextInt(3_000), () -> requests.withdraw(spec.run()));
+            }
+        }
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> JobEnding.of(result(
+                        job, replies.stream().map(CompletableFuture::join).toList())));
     }
 
     private Result result(JobSpec job, List<Order.Reply> replies) {

@@ -16,12 +16,14 @@ import org.reachline.transport.Peer;
 
 /** A machine with a disk, and the real {@link Roles} in a process that can be paused, killed and started again. */
 final class SimulatedNode {
-    static final long MEMORY_BYTES = 3L << 30;
+    private static final long BYTES_PER_CORE = 3L << 30;
     private static final long TICK_MILLIS = 100;
+    private static final long WARM_UP_MILLIS = 500;
 
     final Peer peer;
     final Set<String> storedRuns = new HashSet<>();
     boolean diskFull;
+    double processorSpeed = 1;
 
     /** The models that do not fit in its heap. */
     final Set<String> tooLarge = new HashSet<>();
@@ -43,6 +45,10 @@ final class SimulatedNode {
         life = new Life();
     }
 
+    long memoryBytes() {
+        return threads * BYTES_PER_CORE;
+    }
+
     Life life() {
         return life;
     }
@@ -55,6 +61,12 @@ final class SimulatedNode {
     void crash() {
         life.alive = false;
         simulation.catalog.crash(peer);
+    }
+
+    /** Ends the process while its machine stays up, which closes its links. */
+    void kill() {
+        crash();
+        life.hungUp = true;
     }
 
     void restart() {
@@ -76,10 +88,13 @@ final class SimulatedNode {
         private final Queue<Runnable> ready = new ArrayDeque<>();
         private boolean alive = true;
         private long pausedUntilMillis;
+        private long readingUntilMillis;
+        private boolean compiled;
+        private boolean hungUp;
 
         private Life() {
             Worker worker = new Worker(
-                    new Report.Hello(peer, threads, MEMORY_BYTES, "simulated"),
+                    new Report.Hello(peer, threads, memoryBytes(), "simulated"),
                     simulation.members,
                     simulation.time.random.nextLong(),
                     new SimulatedEngine(simulation, this),
@@ -92,12 +107,31 @@ final class SimulatedNode {
             return SimulatedNode.this;
         }
 
-        /** Returns how many times slower than alone its attempts run. */
-        double overbooking() {
+        /** Returns the speed of each of its busy threads, where 1 is that of an average core with nothing else to do. */
+        double speed() {
             seated.keySet().removeIf(attempt -> !attempt.running());
-            return Math.max(
-                    1,
-                    seated.values().stream().mapToDouble(Integer::doubleValue).sum() / threads);
+            double load = nowMillis() < readingUntilMillis ? 1 : 0;
+            for (int held : seated.values()) {
+                load += held;
+            }
+            return processorSpeed / Math.max(1, load / threads);
+        }
+
+        /** Returns the time that compiling adds to a task: much to the first of a process, and none to the others. */
+        long warmUpMillis() {
+            boolean cold = !compiled;
+            compiled = true;
+            return cold ? WARM_UP_MILLIS : 0;
+        }
+
+        /** Reads a model after those that it is reading, and then carries on. */
+        void read(Runnable then) {
+            readingUntilMillis = Math.max(readingUntilMillis, nowMillis()) + simulation.readingMillis / threads;
+            after(readingUntilMillis - nowMillis(), then);
+        }
+
+        boolean hungUp() {
+            return hungUp;
         }
 
         boolean alive() {

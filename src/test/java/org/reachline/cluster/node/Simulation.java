@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Sender;
 import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 import org.reachline.transport.Peer;
@@ -43,6 +44,9 @@ final class Simulation {
 
     /** The share of packets that is lost, and likewise of those that are repeated and those that are slow. */
     double unreliability;
+
+    /** The processor time that a driver takes to read its model. */
+    long readingMillis;
 
     boolean fenced = true;
     long packets;
@@ -100,11 +104,12 @@ final class Simulation {
             return;
         }
         byte[] bytes = Cbor.write(packet);
+        SimulatedNode.Life sender = from.life();
         for (int copies = time.chance(unreliability) ? 2 : 1; copies > 0; copies--) {
             // A sound link keeps packets in order, as the real transport does.
             time.after(
                     time.chance(2 * unreliability) ? time.random.nextInt(2_000) : LATENCY_MILLIS,
-                    () -> deliver(from, to.life(), Cbor.read(bytes, Packet.class)));
+                    () -> deliver(sender, to.life(), Cbor.read(bytes, Packet.class)));
         }
     }
 
@@ -122,12 +127,22 @@ final class Simulation {
         }
     }
 
-    private void deliver(SimulatedNode from, SimulatedNode.Life to, Packet packet) {
+    private void deliver(SimulatedNode.Life from, SimulatedNode.Life to, Packet packet) {
         to.execute(() -> {
             if (packet instanceof Packet.Reports reports) {
                 fence.arriving(reports.frame());
             }
-            to.roles.receive(fenced ? packet : fence.disguise(packet), answer -> send(to.node(), from, answer));
+            to.roles.receive(fenced ? packet : fence.disguise(packet), new Sender() {
+                @Override
+                public void answer(Packet answer) {
+                    send(to.node(), from.node(), answer);
+                }
+
+                @Override
+                public boolean broken() {
+                    return from.hungUp();
+                }
+            });
         });
     }
 

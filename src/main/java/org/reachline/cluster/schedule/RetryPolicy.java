@@ -1,12 +1,13 @@
 package org.reachline.cluster.schedule;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
-final class Setbacks {
+final class RetryPolicy {
     /** What a failure costs of a run's allowance. The likelier it is to repeat, the more. */
     enum Kind {
         NODE_LOST(2),
         INTERRUPTED(1),
         DISK_FULL(10),
+        STUCK(20),
         CRASHED(20);
 
         private final int cost;
@@ -26,7 +27,8 @@ final class Setbacks {
     private long retryAtMillis = Long.MIN_VALUE;
     private int narrowedCores;
     private long narrowedUntilMillis = Long.MIN_VALUE;
-    private int wholeNodes;
+    private int coresForMemory;
+    private int nodesTooFew;
 
     /**
      * Records a failed attempt, and tells whether another is allowed.
@@ -36,6 +38,7 @@ final class Setbacks {
      */
     boolean fail(Kind kind, int cores, long quietMillis, long nowMillis) {
         spent += kind.cost;
+        nodesTooFew = 0;
         if (kind != Kind.NODE_LOST) {
             sinceCheckpoint++;
             retryAtMillis = nowMillis + Math.min(LONGEST_PAUSE_MILLIS, quietMillis * Math.ceilDiv(sinceCheckpoint, 3));
@@ -47,13 +50,29 @@ final class Setbacks {
         return spent < ALLOWANCE;
     }
 
+    /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
+    void memberLost(long nowMillis) {
+        if (nowMillis < retryAtMillis && nodesTooFew == 0) {
+            sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
+            narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;
+            retryAtMillis = nowMillis;
+        }
+    }
+
     /** Records that memory ran out, and tells whether more can be had: nodes of its own, or more nodes. */
     boolean runOutOfMemory(Attempt attempt, int largestGroup) {
-        int nodes = attempt.seats.size();
-        boolean crowded = wholeNodes == 0 && attempt.sharesNodes();
-        boolean canGrow = nodes < largestGroup && attempt.run.spread() == 0 && !attempt.run.composeOnly();
-        wholeNodes = crowded ? nodes : nodes * MEMORY_GROWTH;
+        int coresOfItsNodes =
+                attempt.seats().stream().mapToInt(seat -> seat.host().cores()).sum();
+        boolean crowded = coresForMemory < coresOfItsNodes && attempt.sharesNodes();
+        boolean canGrow = attempt.seats().size() < largestGroup && attempt.run.mayTakeMoreNodes();
+        coresForMemory = crowded ? coresOfItsNodes : coresOfItsNodes * MEMORY_GROWTH;
         return crowded || canGrow;
+    }
+
+    /** Holds the next attempt back until there are more nodes than these, or the time is up. */
+    void awaitMoreNodesThan(int nodes, long untilMillis) {
+        nodesTooFew = nodes;
+        retryAtMillis = untilMillis;
     }
 
     /** Records that the run has checkpoints from an attempt that was lost with an earlier leader. */
@@ -74,16 +93,16 @@ final class Setbacks {
         return sinceCheckpoint > 1 ? spent : 0;
     }
 
-    long retryAtMillis() {
-        return retryAtMillis;
+    boolean mayRetry(int nodes, long nowMillis) {
+        return nowMillis >= retryAtMillis || (nodesTooFew > 0 && nodes > nodesTooFew);
     }
 
     int mostCores(long nowMillis) {
         return nowMillis < narrowedUntilMillis ? narrowedCores : Integer.MAX_VALUE;
     }
 
-    /** Returns how many nodes it needs to itself for their memory, or 0. */
-    int wholeNodes() {
-        return wholeNodes;
+    /** Returns how many cores it needs for the memory that comes with them, or 0 if it has never run out. */
+    int coresForMemory() {
+        return coresForMemory;
     }
 }

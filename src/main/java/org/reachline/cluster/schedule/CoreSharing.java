@@ -1,0 +1,81 @@
+package org.reachline.cluster.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.schedule.Allocator;
+import org.reachline.schedule.Capacity;
+import org.reachline.schedule.Demand;
+
+/** Asks the {@link Allocator} how many cores each run is to have, and starts, resizes and suspends attempts to match. */
+final class CoreSharing {
+    /** A change of group stops a search for 0.2 to 0.5 s. */
+    private static final long MOVE_MILLIS = 400;
+
+    private record Change(Run run, Demand demand, int cores) {
+        /** Cores are given up before any are taken, and large groups choose their nodes before small ones. */
+        static final Comparator<Change> ORDER = Comparator.<Change, Boolean>comparing(
+                        change -> change.cores > change.demand.heldCores())
+                .thenComparingInt(change -> -change.cores)
+                .thenComparingLong(change -> -change.demand.expectedMillis());
+    }
+
+    private final Runs runs;
+    private final Attempts attempts;
+    private final SpreadRuns spreadRuns;
+
+    CoreSharing(Fleet fleet, Runs runs, Attempts attempts) {
+        this.runs = runs;
+        this.attempts = attempts;
+        spreadRuns = new SpreadRuns(fleet, attempts);
+    }
+
+    void share(List<Host> usable, long nowMillis) {
+        if (usable.isEmpty() || runs.all().isEmpty()) {
+            return;
+        }
+        List<Run> sized = new ArrayList<>();
+        List<Run> spread = new ArrayList<>();
+        for (Run run : runs.all()) {
+            if (run.attempt == null && run.retries.mayRetry(usable.size(), nowMillis)) {
+                (run.spread() > 0 ? spread : sized).add(run);
+            } else if (run.attempt != null && !run.attempt.suspended() && run.spread() == 0) {
+                sized.add(run);
+            }
+        }
+        spreadRuns.start(spread, usable, nowMillis);
+        List<Demand> demands = sized.stream().map(run -> run.demand(nowMillis)).toList();
+        int[] cores = Allocator.allocate(demands, capacity(usable, demands));
+        IntStream.range(0, cores.length)
+                .filter(index -> cores[index] != demands.get(index).heldCores())
+                .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
+                .sorted(Change.ORDER)
+                .forEach(change -> apply(change, usable));
+    }
+
+    /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
+    private static Capacity capacity(List<Host> usable, List<Demand> demands) {
+        int cores = demands.stream().mapToInt(Demand::heldCores).sum();
+        long bytesPerCore = Long.MAX_VALUE;
+        for (Host host : usable) {
+            cores += host.cores() - host.heldCores;
+            bytesPerCore = Math.min(bytesPerCore, host.memoryBytes() / host.cores());
+        }
+        return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS);
+    }
+
+    private void apply(Change change, List<Host> usable) {
+        Run run = change.run();
+        Attempt attempt = run.attempt;
+        if (attempt == null) {
+            attempts.start(run, Placement.forStart(run, change.cores(), usable), usable);
+        } else if (change.cores() == 0) {
+            attempts.suspend(attempt);
+        } else if (change.cores() < attempt.cores()) {
+            attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores()));
+        } else {
+            attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), usable));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.reachline.schedule;
+
+import org.reachline.task.Progress;
+import org.reachline.task.Progress.Phase;
+
+/**
+ * What is known of one task over all its attempts, from which its {@link Demand} follows. One thread uses it. All times
+ * come from one clock that never goes back.
+ */
+public final class RunHistory {
+    /** The width of a search ripples, so the most cores that it could use within this time count. */
+    private static final long WIDTH_MEMORY_MILLIS = 1_500;
+
+    /** An attempt is stuck after this long without any change in its progress. It doubles with each that was. */
+    private static final long FIRST_DEADLINE_MILLIS = 120_000;
+
+    /** A longer gap between two looks means that the observer stood still, which is not held against the task. */
+    private static final long LONGEST_GAP_MILLIS = 2_000;
+
+    private final long expectedMillis;
+    private Progress reported = Progress.NONE;
+    private Progress known;
+    private int heldCores;
+    private long stateSinceMillis;
+    private long steadySinceMillis;
+    private long widestAtMillis;
+    private long observedAtMillis;
+    private long unchangedMillis;
+    private long deadlineMillis = FIRST_DEADLINE_MILLIS;
+
+    public RunHistory(Estimate estimate, long nowMillis) {
+        expectedMillis = estimate.cpuMillis();
+        known = new Progress(0, 0, Phase.PREPARING, 0, estimate.usefulCores(), 0);
+        stateSinceMillis = nowMillis;
+    }
+
+    /** Notes that it holds this many cores from now on: 0 once its attempt has ended. */
+    public void hold(int cores, long nowMillis) {
+        if (heldCores == 0 || cores == 0) {
+            stateSinceMillis = nowMillis;
+            widestAtMillis = nowMillis;
+            observedAtMillis = nowMillis;
+            deadlineMillis *= stuck() ? 2 : 1;
+            unchangedMillis = 0;
+            known = new Progress(
+                    known.states(), 0, Phase.PREPARING, known.cpuMillis(), known.usefulCores(), known.memoryBytes());
+        }
+        heldCores = cores;
+        steadySinceMillis = nowMillis;
+    }
+
+    /** Takes the latest progress of its attempt. Until that has caught up with the former one, the former's counts. */
+    public void observe(Progress progress, long nowMillis) {
+        unchangedMillis =
+                advanced(progress) ? 0 : unchangedMillis + Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+        observedAtMillis = nowMillis;
+        reported = progress;
+        boolean starting = progress.phase() == Phase.PREPARING || progress.phase() == Phase.RESTORING;
+        int usefulCores = Math.max(known.usefulCores(), progress.usefulCores());
+        if (starting || progress.usefulCores() == usefulCores) {
+            widestAtMillis = nowMillis;
+        } else if (nowMillis - widestAtMillis > WIDTH_MEMORY_MILLIS) {
+            widestAtMillis = nowMillis;
+            usefulCores = progress.usefulCores();
+        }
+        boolean behind = starting || progress.states() == 0;
+        known = new Progress(
+                behind ? Math.max(known.states(), progress.states()) : progress.states(),
+                progress.frontier(),
+                progress.phase(),
+                Math.max(known.cpuMillis(), progress.cpuMillis()),
+                usefulCores,
+                behind ? Math.max(known.memoryBytes(), progress.memoryBytes()) : progress.memoryBytes());
+    }
+
+    public Progress progress() {
+        return known;
+    }
+
+    /** Whether its attempt has missed its deadline for progress. */
+    public boolean stuck() {
+        return unchangedMillis > deadlineMillis;
+    }
+
+    public String stuckMessage() {
+        return "no progress for %d s while %s"
+                .formatted(deadlineMillis / 1_000, reported.phase().word());
+    }
+
+    /** Returns its demand for a group between these sizes, of which the least prevails. */
+    public Demand demand(String owner, boolean needed, int leastCores, int mostCores, long nowMillis) {
+        Progress progress = known.usefulCores() <= mostCores
+                ? known
+                : new Progress(
+                        known.states(),
+                        known.frontier(),
+                        known.phase(),
+                        known.cpuMillis(),
+                        mostCores,
+                        known.memoryBytes());
+        return new Demand(
+                owner,
+                needed,
+                expectedMillis,
+                progress,
+                leastCores,
+                heldCores,
+                nowMillis - stateSinceMillis,
+                nowMillis - steadySinceMillis);
+    }
+
+    private boolean advanced(Progress progress) {
+        return progress.cpuMillis() != reported.cpuMillis()
+                || progress.states() != reported.states()
+                || progress.frontier() != reported.frontier()
+                || progress.phase() != reported.phase();
+    }
+}

@@ -1,0 +1,61 @@
+package org.reachline.cluster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.FakeExploration;
+import org.reachline.check.FakeRun;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.explore.Assignment;
+import org.reachline.schedule.Estimate;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
+import org.reachline.transport.Peer;
+
+/** The planner's run here never ends by itself, like a composition that goes on after the exploration has failed. */
+class PlannedAttemptTest {
+    private static final Assignment.Member MEMBER = new Assignment.Member(new Peer("node", "host", 1, "machine"), 1);
+
+    private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
+    private final FakeExploration exploration = new FakeExploration(1);
+    private final FakeRun run = new FakeRun(exploration);
+    private final TaskSpec task = TaskSpec.of(new byte[1], CheckOptions.DEFAULT, "", Estimate.UNKNOWN);
+    private final PlannedAttempt attempt = new PlannedAttempt(
+            new AttemptSpec("job", task, 1, List.of(MEMBER), List.of(), 2, false),
+            (_, _, members, explorer) -> {
+                assertThat(explorer.apply(members)).isSameAs(exploration);
+                return run;
+            },
+            _ -> exploration);
+
+    @Test
+    void aLackOfMemoryIsReportedAtOnceIfThereAreMoreNodes() {
+        exploration.outcome().completeExceptionally(full);
+
+        assertThat(attempt.ending().getNow(null))
+                .isInstanceOfSatisfying(
+                        TaskEnding.NoVerdict.class,
+                        none -> assertThat(none.reason()).isEqualTo(full.reason()));
+        assertThat(run.answer()).isCompletedExceptionally();
+    }
+
+    @Test
+    void onAllNodesCompositionGoesOnUntilTheAttemptIsSuspended() {
+        attempt.resize(List.of(MEMBER, MEMBER));
+        exploration.outcome().completeExceptionally(full);
+        assertThat(run.sizes()).containsExactly(2);
+        assertThat(attempt.ending()).isNotDone();
+
+        attempt.suspend();
+        assertThat(attempt.ending()).isDone();
+    }
+
+    @Test
+    void anOrdinaryExceptionIsAnInternalError() {
+        run.answer().completeExceptionally(new IllegalStateException("the counts do not add up"));
+        assertThat(attempt.ending().getNow(null)).isInstanceOf(TaskEnding.Crashed.class);
+    }
+}

@@ -1,0 +1,155 @@
+package org.reachline.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.reachline.task.Progress;
+import org.reachline.task.Progress.Phase;
+
+class AllocatorTest {
+    private static final long BYTES_PER_CORE = 1_000_000;
+    private static final long LONG_AGO_MILLIS = 60_000;
+
+    @Test
+    void groupsAreSizedSoThatTheirTasksEndTogether() {
+        assertThat(allocate(30, searching("ann", 157, 1), searching("ann", 100, 1)))
+                .containsExactly(20, 10);
+    }
+
+    @Test
+    void noTaskGetsCoresThatItCannotUse() {
+        assertThat(allocate(400, searching("ann", 1_000, 1), composing("bob", 1_000)))
+                .containsExactly(64, 1);
+    }
+
+    @Test
+    void aGiantLeavesEveryOwnerAThirdOfAnEqualShare() {
+        assertThat(allocate(60, searching("ann", 1e6, 60), waiting("bob", 50))).containsExactly(50, 10);
+    }
+
+    @Test
+    void whenWorkExceedsCoresTheCriticalPathStartsAndThenTheShortest() {
+        assertThat(allocate(
+                        4,
+                        waiting("ann", 10),
+                        waiting("ann", 9),
+                        waiting("ann", 8),
+                        waiting("ann", 7),
+                        waiting("ann", 6),
+                        waiting("ann", 25),
+                        waiting("ann", 20)))
+                .containsExactly(0, 0, 0, 1, 1, 1, 1);
+    }
+
+    @Test
+    void ownersTakeTurns() {
+        List<Demand> demands = new ArrayList<>(Collections.nCopies(20, waiting("ann", 5)));
+        demands.add(waiting("bob", 6));
+        assertThat(allocate(2, demands.toArray(Demand[]::new))).startsWith(1, 0).endsWith(1);
+    }
+
+    @Test
+    void aSmallImbalanceMovesNothing() {
+        assertThat(allocate(40, searching("ann", 110, 20), searching("bob", 100, 20)))
+                .containsExactly(20, 20);
+    }
+
+    @Test
+    void anUnknownTaskOvertakesAKnownOneAsItAges() {
+        int[] young = allocate(60, unknown(10), searching("ann", 100, 1));
+        int[] old = allocate(60, unknown(200), searching("ann", 100, 1));
+        assertThat(young[0]).isLessThan(young[1]);
+        assertThat(old[0]).isGreaterThan(2 * old[1]);
+    }
+
+    @Test
+    void aSearchIsSuspendedForAFarShorterTaskButACompositionIsNot() {
+        Demand waiter = new Demand("bob", true, 5_000, Progress.NONE, 1, 0, 2_000, 2_000);
+        assertThat(allocate(1, searching("ann", 1_000, 1), waiter)).containsExactly(0, 1);
+        assertThat(allocate(1, composing("ann", 1_000), waiter)).containsExactly(1, 0);
+    }
+
+    @Test
+    void aSpeculativeTaskGetsOnlyWhatNeededOnesCannotUse() {
+        Demand speculative = new Demand("bob", false, 0, progress(1e4, 64, 0), 1, 60, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+        assertThat(allocate(80, speculative, searching("ann", 100, 20))).containsExactly(16, 64);
+    }
+
+    @Test
+    void aSpeculativeTaskThatFillsMemoryIsSuspended() {
+        Progress large = progress(100, 64, 2 * BYTES_PER_CORE);
+        assertThat(allocate(8, new Demand("ann", false, 0, large, 1, 8, LONG_AGO_MILLIS, 0)))
+                .containsExactly(0);
+    }
+
+    @Test
+    void randomDemandsAreServedWithinTheCores() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 2_000; round++) {
+            int cores = random.nextInt(1, 100);
+            List<Demand> demands = new ArrayList<>();
+            for (int free = cores, count = random.nextInt(1, 40); demands.size() < count; ) {
+                int held = random.nextBoolean() ? 0 : random.nextInt(free / 2 + 1);
+                free -= held;
+                Progress progress = progress(
+                        Math.pow(10, random.nextDouble(0.5, 4)),
+                        random.nextInt(1, 300),
+                        random.nextLong(BYTES_PER_CORE) * held);
+                demands.add(new Demand(
+                        "owner-" + random.nextInt(5),
+                        true,
+                        0,
+                        progress,
+                        1,
+                        held,
+                        random.nextLong(9_000),
+                        random.nextLong(3_000)));
+            }
+            int[] granted = allocate(cores, demands.toArray(Demand[]::new));
+            assertThat(Arrays.stream(granted).sum()).isBetween(1, cores);
+            if (Arrays.stream(granted).anyMatch(given -> given == 0)) {
+                assertThat(2 * Arrays.stream(granted).sum())
+                        .as("cores in use while a task waits")
+                        .isGreaterThanOrEqualTo(cores);
+            }
+        }
+    }
+
+    private static int[] allocate(int cores, Demand... demands) {
+        return Allocator.allocate(List.of(demands), new Capacity(cores, BYTES_PER_CORE, 400));
+    }
+
+    private static Demand waiting(String owner, double cpuSeconds) {
+        return new Demand(owner, true, (long) (cpuSeconds * 1_000), progress(0, 64, 0), 1, 0, 0, 0);
+    }
+
+    private static Demand searching(String owner, double cpuSeconds, int cores) {
+        return new Demand(
+                owner,
+                true,
+                (long) (cpuSeconds * 1_000),
+                progress(0, 64, 0),
+                1,
+                cores,
+                LONG_AGO_MILLIS,
+                LONG_AGO_MILLIS);
+    }
+
+    private static Demand composing(String owner, long cpuSeconds) {
+        Progress progress = new Progress(0, 0, Phase.COMPOSING, 0, 1, 0);
+        return new Demand(owner, true, cpuSeconds * 1_000, progress, 1, 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+    }
+
+    private static Demand unknown(double usedCpuSeconds) {
+        return new Demand("ann", true, 0, progress(usedCpuSeconds, 64, 0), 1, 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+    }
+
+    private static Progress progress(double usedCpuSeconds, int usefulCores, long memoryBytes) {
+        return new Progress(1, 1, Phase.SEARCHING, (long) (usedCpuSeconds * 1_000), usefulCores, memoryBytes);
+    }
+}

@@ -1,7 +1,5 @@
 package org.reachline.check.local;
 
-import org.reachline.task.Share;
-
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -11,10 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.NearestVector;
-import org.reachline.compose.diagram.Relation;
-import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
@@ -49,14 +46,7 @@ final class GoalDistance {
     GoalDistance(SymbolicTask task, Mode mode, int goalMoments) {
         this.task = task;
         goal = mode;
-        try (Relations scratch = new Relations(task.forest)) {
-            Relation withoutClocks = Relation.IDENTITY;
-            for (Level level : mode.layout().levels().reversed()) {
-                Relation below = withoutClocks;
-                withoutClocks = scratch.of(value -> Arc.to(level.firstWithMarking(value), below));
-            }
-            markings = new NearestVector(task.forest, task.images.image(goalMoments, withoutClocks));
-        }
+        markings = new NearestVector(task.forest, task.markings(mode, goalMoments));
         routes = routes();
     }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Counter;
 import org.reachline.compose.diagram.Forest;
@@ -12,6 +13,7 @@ import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.diagram.Saturation;
+import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.compose.relation.Carry;
 import org.reachline.compose.relation.Dynamics;
@@ -88,6 +90,21 @@ final class SymbolicTask {
      */
     int stuck(Mode mode, int moments) {
         return mode.saturation().blocked(images.image(moments, mode.still()));
+    }
+
+    /** Returns one vector for each marking of some moments. Its clocks mean nothing. */
+    int markings(Mode mode, int moments) {
+        if (!mode.dynamics().timed()) {
+            return moments;
+        }
+        try (Relations scratch = new Relations(forest)) {
+            Relation withoutClocks = Relation.IDENTITY;
+            for (Level level : mode.layout().levels().reversed()) {
+                Relation below = withoutClocks;
+                withoutClocks = scratch.of(value -> Arc.to(level.firstWithMarking(value), below));
+            }
+            return images.image(moments, withoutClocks);
+        }
     }
 
     /** Returns those of some moments from which a switch within the task leads to any of the targets. */

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
 /**
@@ -23,8 +24,13 @@ import org.reachline.task.Witness;
 final class WitnessSearch {
     private static final long[] NOT_WORTH_EXPANDING = {};
 
-    /** In the queue that weighs both, a state that is twice as rare counts as this many tokens nearer. */
-    private static final int TOKENS_PER_RARITY = 2;
+    /** A state that is a token nearer is worth a path that is this many moves longer. */
+    private static final int MOVES_PER_TOKEN = 16;
+
+    /** The same for a state that is twice as rare, in the queue that weighs both. */
+    private static final int MOVES_PER_RARITY = 32;
+
+    private static final int RARITY_FIRST_BITS = 48;
 
     /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
     private static final long FRESH_START_WORK = 2_000_000;
@@ -48,8 +54,12 @@ final class WitnessSearch {
         this.meter = task.forest.meter;
         this.reachability = reachability;
         for (Mode mode : task.modes) {
+            int markings = task.markings(mode, reachability.moments(mode));
             for (Target target : Target.all(task, mode)) {
-                int moments = target.select().applyAsInt(reachability.moments(mode));
+                // Formulas read no clock, so most are settled on the far smaller set of markings.
+                boolean ruledOut = target.goal().kind() != Goal.Kind.DEADLOCK
+                        && target.select().applyAsInt(markings) == Forest.EMPTY;
+                int moments = ruledOut ? Forest.EMPTY : target.select().applyAsInt(reachability.moments(mode));
                 if (moments != Forest.EMPTY) {
                     targets.add(target);
                     open.put(target, task.forest.hold(moments));
@@ -107,7 +117,7 @@ final class WitnessSearch {
 
     /**
      * The distance alone gets stuck wherever it takes many moves to come one token nearer, as when a part must first
-     * pass down a line. So one queue takes rare states first, and the other weighs rarity against distance.
+     * pass down a line. So one queue takes rare states first, and the other weighs rarity against distance and length.
      */
     private long[] rank(Visit visit, GoalDistance goal, Novelty novelty) {
         int distance = goal.from(visit.mode, visit.state);
@@ -116,10 +126,8 @@ final class WitnessSearch {
         }
         long ordinary = novelty.add(Novelty.mix(visit.mode.index(), distance), visit.state);
         meter.spend(visit.state.length);
-        long moves = Math.min(visit.moves, (1 << 24) - 1);
-        return new long[] {
-            ordinary << 56 | (long) distance << 24 | moves, (TOKENS_PER_RARITY * ordinary + distance) << 24 | moves
-        };
+        long cost = (long) distance * MOVES_PER_TOKEN + visit.moves;
+        return new long[] {ordinary << RARITY_FIRST_BITS | cost, ordinary * MOVES_PER_RARITY + cost};
     }
 
     private void noteAll(Visit visit, int[] moment) {

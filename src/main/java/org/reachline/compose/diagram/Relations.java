@@ -1,5 +1,7 @@
 package org.reachline.compose.diagram;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,35 @@ public final class Relations implements AutoCloseable {
     /** Returns all pairs of some relations of one level, none of which is the identity. */
     public Relation union(List<Relation> members) {
         return members.size() == 1 ? members.getFirst() : union(members, true);
+    }
+
+    /**
+     * Returns the same paths with the same labels, but arcs that only pass a value on are joined into one. So one walk down
+     * a set serves all steps that leave its upper levels alone.
+     */
+    public Relation joined(Relation relation) {
+        return joined(List.of(relation), new HashMap<>());
+    }
+
+    private Relation joined(List<Relation> members, Map<List<Relation>, Relation> known) {
+        return known.computeIfAbsent(
+                members,
+                _ -> of(value -> {
+                    Arc all = Arc.END;
+                    List<Relation> passing = new ArrayList<>();
+                    for (Relation member : members) {
+                        for (Arc arc = member.arcs(value); arc != Arc.END; arc = arc.next) {
+                            if (arc.target == value && arc.labels.isEmpty() && arc.below != Relation.IDENTITY) {
+                                passing.add(arc.below);
+                            } else {
+                                all = new Arc(arc.target, arc.below, arc.labels, all);
+                            }
+                        }
+                    }
+                    forest.meter.spend(members.size());
+                    passing.sort(Comparator.comparingInt(below -> below.operations));
+                    return passing.isEmpty() ? all : new Arc(value, joined(passing, known), List.of(), all);
+                }));
     }
 
     /** Returns those pairs of some relations of one level that change that level's value. */

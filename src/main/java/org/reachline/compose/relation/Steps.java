@@ -53,7 +53,7 @@ record Steps(List<Optional<Relation>> byLevel, Relation whole) {
                     .toList();
             below = members.isEmpty() ? Optional.empty() : Optional.of(relations.union(members));
         }
-        return new Steps(byLevel, below.orElseGet(() -> relations.union(List.of())));
+        return new Steps(byLevel, below.map(relations::joined).orElseGet(() -> relations.union(List.of())));
     }
 
     private static List<Optional<Relation>> unite(List<List<Relation>> steps, Relations relations) {

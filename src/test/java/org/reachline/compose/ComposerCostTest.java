@@ -1,0 +1,118 @@
+package org.reachline.compose;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.generate.family.Family;
+import org.reachline.generate.line.LineText;
+import org.reachline.model.Model;
+import org.reachline.store.Store;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+/** Holds composition to its costs. Work is counted in polls of the budget, which no load on the machine changes. */
+class ComposerCostTest {
+    private static final long PLENTY_BYTES = 1 << 30;
+    private static final int READABLE_MOVES = 400;
+
+    @ParameterizedTest
+    @CsvSource({
+        "SAFETY, 1e8, 600",
+        "PLC, 1e7, 3000",
+        "TRANSFER, 1e7, 500",
+        "CHANGEOVER, 1e7, 2500",
+        "SUPERVISOR, 1e6, 600"
+    })
+    void answersPlantsWithShortCounterexamples(Family family, double states, long maxPolls) {
+        Model model = plant(family, states);
+        assertThat(compose(model, Tuning.DEFAULT, PLENTY_BYTES, maxPolls).witnesses())
+                .isNotEmpty()
+                .allMatch(witness -> witness.moves().size() <= READABLE_MOVES);
+    }
+
+    @Test
+    void findsTheDeadlockThatEveryPhilosopherMustAgreeOn() {
+        String table = repeat(100, """
+                place fork%1$d = 1, think%1$d = 1, left%1$d, right%1$d, eat%1$d
+                transition a%1$d : think%1$d + fork%1$d -> left%1$d  transition b%1$d : left%1$d + fork%2$d -> eat%1$d
+                transition c%1$d : think%1$d + fork%2$d -> right%1$d  transition d%1$d : right%1$d + fork%1$d -> eat%1$d
+                transition e%1$d : eat%1$d -> think%1$d + fork%1$d + fork%2$d
+                """);
+        Model model = Models.parse("module Table {" + table + "} configuration C { instance t : Table }");
+        assertThat(compose(model, Tuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
+                .singleElement()
+                .matches(witness -> witness.moves().size() == 100);
+    }
+
+    @Test
+    void aSearchOnSetsThatIsGivenUpHalfwayLeavesTheDiagramsSound() {
+        Tuning shortTurns = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 0);
+        assertThat(compose(plant(Family.SAFETY, 1e7), shortTurns, PLENTY_BYTES, Long.MAX_VALUE)
+                        .witnesses())
+                .isNotEmpty();
+    }
+
+    @Test
+    void keepsMillionsOfConcurrentStepsInLittleMemory() {
+        String idling = repeat(10, "transition idle%1$d : ->\n");
+        Model model = Models.parse("module M { place left = 2999 transition use : left ->\n" + idling
+                + "} configuration C { instance m : M } firing concurrent");
+        Outcome outcome = compose(model, Tuning.DEFAULT, 150 << 20, Long.MAX_VALUE);
+        assertThat(outcome.shares().getFirst().states()).isEqualTo(3_000);
+        assertThat(outcome.shares().getFirst().edges()).isEqualTo(2_999 * 2_047 + 1_023);
+    }
+
+    @Test
+    void pollsWhileItBuildsASpace() {
+        Model model = Models.parse(
+                "module M { place p = 1 transition t : p[2999, 3000] -> p } configuration C { instance m : M }");
+        AtomicLong polls = new AtomicLong();
+        List<Long> pollsBeforeSpace = new ArrayList<>();
+        new Composer(Store.NONE, new MemoryPool(PLENTY_BYTES)).compose(Task.of(model), new Budget() {
+            @Override
+            public void poll(long statesKnown) {
+                polls.incrementAndGet();
+            }
+
+            @Override
+            public void used(ComponentUse use) {
+                pollsBeforeSpace.add(polls.get());
+            }
+        });
+        assertThat(pollsBeforeSpace.getFirst()).isGreaterThan(10);
+    }
+
+    private static Model plant(Family family, double states) {
+        return Models.parse(LineText.alone(family.design("Line", states, Family.COUNTED_SEED)));
+    }
+
+    /** Fills the text with each number, and the next one round the ring. */
+    private static String repeat(int count, String text) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> text.replace("%1$d", "" + index).replace("%2$d", "" + (index + 1) % count))
+                .collect(Collectors.joining());
+    }
+
+    /** Also asserts that every witness replays, and that all memory is given back. */
+    private static Outcome compose(Model model, Tuning tuning, long bytes, long maxPolls) {
+        MemoryPool memory = new MemoryPool(bytes);
+        AtomicLong polls = new AtomicLong();
+        Outcome outcome = new Composer(Store.NONE, memory, tuning)
+                .compose(
+                        Task.of(model), _ -> assertThat(polls.incrementAndGet()).isLessThan(maxPolls))
+                .outcome();
+        assertThat(outcome.witnesses()).allMatch(witness -> PlainExplorer.confirms(model, witness));
+        assertThat(memory.usedBytes()).isZero();
+        return outcome;
+    }
+}

@@ -17,6 +17,14 @@ public interface TaskRun {
         return CompletableFuture.completedFuture(null);
     }
 
+    /**
+     * Completes with the failure of a search that has run out of memory or disk, as soon as no composition promises to
+     * answer instead. The run may go on composing; whoever has more room to give cancels it and starts again.
+     */
+    default CompletableFuture<Throwable> outOfRoom() {
+        return new CompletableFuture<>();
+    }
+
     /** Says that a job cannot end without this answer, so that the run goes before speculative ones. */
     default void confirm() {}
 

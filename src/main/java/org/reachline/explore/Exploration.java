@@ -21,6 +21,9 @@ public interface Exploration {
      */
     void resize(List<Assignment.Member> members);
 
+    /** Makes the workers rest, or search on. A paused attempt keeps its states, and can still be resized or suspended. */
+    void pause(boolean paused);
+
     /** Commits a checkpoint and then ends the attempt as interrupted, so that another group can take over. */
     void suspend();
 

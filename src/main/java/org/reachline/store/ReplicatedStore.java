@@ -71,6 +71,11 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     }
 
     @Override
+    public Optional<byte[]> getLatest(byte[] key) {
+        return fetch(key).or(() -> local.get(key));
+    }
+
+    @Override
     public void put(byte[] key, byte[] value) {
         for (int attempt = 0; attempt < WRITE_ATTEMPTS && key.length + value.length <= MAX_ENTRY_BYTES; attempt++) {
             Homes.Choice choice = homes.choose(key);

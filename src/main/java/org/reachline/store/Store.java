@@ -23,6 +23,11 @@ public interface Store {
     /** Looks up a key, which starts with the kind of its value and that kind's format version. */
     Optional<byte[]> get(byte[] key);
 
+    /** Looks up a key whose value others replace, and so passes over any copy that this process has kept. */
+    default Optional<byte[]> getLatest(byte[] key) {
+        return get(key);
+    }
+
     /** Publishes a value, or nothing if it cannot be made durable. */
     void put(byte[] key, byte[] value);
 }

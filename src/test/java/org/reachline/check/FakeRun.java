@@ -24,6 +24,12 @@ public record FakeRun(
                 new AtomicReference<>(Progress.NONE));
     }
 
+    /** Its composition never promises an answer. */
+    @Override
+    public CompletableFuture<Throwable> outOfRoom() {
+        return exploration.outcome().handle((_, failure) -> failure);
+    }
+
     @Override
     public Progress progress() {
         return shown.get();

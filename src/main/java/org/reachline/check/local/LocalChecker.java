@@ -18,7 +18,6 @@ import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.Savings;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
@@ -68,7 +67,7 @@ public final class LocalChecker implements AutoCloseable {
 
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = new MemoryPool(memoryBytes);
-        planner = new Planner(store, memory, Savings.forCommand(threads));
+        planner = new Planner(store, memory);
         explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces());
         runner = new LocalRunner(
                 planner::start,

@@ -12,7 +12,7 @@ public final class Estimates {
         if (!Planner.mayShareResults(options)) {
             return Estimate.UNKNOWN;
         }
-        return planner.forecast(Planner.shapeOf(task))
+        return planner.forecast(task)
                 .map(forecast -> new Estimate(forecast.cpuMillis(), forecast.usefulCores()))
                 .orElse(Estimate.UNKNOWN);
     }

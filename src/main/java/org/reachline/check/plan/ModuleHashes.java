@@ -3,9 +3,11 @@ package org.reachline.check.plan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.reachline.canonical.Hashes;
 import org.reachline.model.Configuration;
@@ -15,7 +17,7 @@ import org.reachline.task.Task;
 
 /**
  * Hashes each basic instance's own net, whatever its names, order and wiring. A hash only serves to tell users which
- * module is new; it never decides an answer.
+ * module is new, and to find similar tasks; it never decides an answer.
  */
 final class ModuleHashes {
     /** How many arcs away a place or transition takes note of its surroundings. */
@@ -27,16 +29,52 @@ final class ModuleHashes {
     static Map<String, Long> of(Task task) {
         Map<String, Long> hashes = new LinkedHashMap<>();
         for (Configuration configuration : task.model().configurations()) {
-            Deque<Instance> pending = new ArrayDeque<>(configuration.instances());
-            while (!pending.isEmpty()) {
-                Instance instance = pending.remove();
-                pending.addAll(instance.children());
-                if (instance.children().isEmpty()) {
-                    hashes.put(instance.path(), of(instance, configuration));
-                }
-            }
+            basicInstances(configuration).forEach(instance -> hashes.put(instance.path(), of(instance, configuration)));
         }
         return hashes;
+    }
+
+    /** Returns two hashes for each basic instance: of its net, and of that with the nets whose signals it reads. */
+    static List<Long> netsAndWiring(Configuration configuration) {
+        List<Instance> instances = basicInstances(configuration);
+        long[] byPlace = new long[configuration.places().size()];
+        long[] byTransition = new long[configuration.transitions().size()];
+        List<Long> hashes = new ArrayList<>();
+        for (Instance instance : instances) {
+            long net = of(instance, configuration);
+            instance.places().forEach(place -> byPlace[place] = net);
+            instance.transitions().forEach(transition -> byTransition[transition] = net);
+            hashes.add(net);
+        }
+        for (int index = 0; index < instances.size(); index++) {
+            long sources = 0;
+            for (int number : instances.get(index).transitions()) {
+                Transition transition = configuration.transitions().get(number);
+                sources += transition.tests().stream()
+                        .filter(test -> test.place() != Transition.Test.NO_PLACE)
+                        .mapToLong(test -> byPlace[test.place()])
+                        .sum();
+                sources += transition.triggers().stream()
+                        .flatMap(List::stream)
+                        .mapToLong(driver -> byTransition[driver])
+                        .sum();
+            }
+            hashes.add(Hashes.of(hashes.get(index), sources));
+        }
+        return hashes;
+    }
+
+    private static List<Instance> basicInstances(Configuration configuration) {
+        List<Instance> basic = new ArrayList<>();
+        Deque<Instance> pending = new ArrayDeque<>(configuration.instances());
+        while (!pending.isEmpty()) {
+            Instance instance = pending.remove();
+            pending.addAll(instance.children());
+            if (instance.children().isEmpty()) {
+                basic.add(instance);
+            }
+        }
+        return basic;
     }
 
     private static long of(Instance instance, Configuration configuration) {

@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -8,20 +9,27 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
-import org.reachline.explore.Assignment;
+import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.task.Progress;
 
-/** The planner's work on one task, as others see it. It starts at most one exploration. Thread-safe. */
+/**
+ * The planner's work on one task, as others see it. It starts at most one search, and keeps that on the run's group.
+ * Thread-safe, but only the planning thread starts and steers the search.
+ */
 final class PlannedRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-    private final Function<List<Assignment.Member>, Exploration> explorer;
-    private final long startNanos = System.nanoTime();
-    private volatile List<Assignment.Member> members;
+    private final CompletableFuture<Throwable> outOfRoom = new CompletableFuture<>();
+    private final Function<List<Member>, Exploration> explorer;
+    private volatile List<Member> members;
     private volatile @Nullable Exploration exploration;
     private volatile boolean cancelled;
+    private volatile long composedMillis;
+    private volatile boolean composingAlone;
+    private volatile boolean paused;
+    private boolean coreSpared;
 
-    PlannedRun(List<Assignment.Member> members, Function<List<Assignment.Member>, Exploration> explorer) {
+    PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
         this.members = members;
         this.explorer = explorer;
     }
@@ -32,24 +40,53 @@ final class PlannedRun implements TaskRun {
     }
 
     @Override
-    public Progress progress() {
-        Exploration started = exploration;
-        return started == null
-                ? new Progress(0, 0, Progress.Phase.COMPOSING, (System.nanoTime() - startNanos) / 1_000_000, 1, 0)
-                : started.progress();
+    public CompletableFuture<Throwable> outOfRoom() {
+        return outOfRoom;
     }
 
     @Override
-    public synchronized void resize(List<Assignment.Member> group) {
+    public Progress progress() {
+        Progress search = searchProgress();
+        boolean composing = composingAlone || paused || (exploration == null && composedMillis > 0);
+        return new Progress(
+                search.states(),
+                search.frontier(),
+                composing ? Progress.Phase.COMPOSING : search.phase(),
+                search.cpuMillis() + composedMillis,
+                composingAlone ? 1 : Math.max(composing ? 2 : 1, search.usefulCores()),
+                search.memoryBytes());
+    }
+
+    Progress searchProgress() {
+        Exploration started = exploration;
+        return started == null ? Progress.NONE : started.progress();
+    }
+
+    /** {@code alone} says that the run has no use for more cores than the one that composes. */
+    void showComposition(long millis, boolean alone) {
+        composedMillis = millis;
+        composingAlone = alone;
+    }
+
+    @Override
+    public synchronized void resize(List<Member> group) {
         members = group;
         Exploration started = exploration;
         if (started != null) {
-            started.resize(group);
+            started.resize(searchGroup());
+        }
+    }
+
+    /** Takes a core of the first member from the search, or gives it back. The search keeps the only core of a group. */
+    synchronized void spareCore(boolean spared) {
+        if (coreSpared != spared) {
+            coreSpared = spared;
+            resize(members);
         }
     }
 
     int cores() {
-        return members.stream().mapToInt(Assignment.Member::threads).sum();
+        return members.stream().mapToInt(Member::threads).sum();
     }
 
     @Override
@@ -68,22 +105,29 @@ final class PlannedRun implements TaskRun {
         return exploration != null;
     }
 
-    /** Returns the exploration, which starts now if it has not. Only the planning thread calls this. */
+    /** Returns the search, which starts now if it has not. */
     Exploration explore() {
         throwIfCancelled();
         Exploration started = exploration;
         if (started == null) {
-            List<Assignment.Member> group = members;
+            List<Member> group = searchGroup();
             started = explorer.apply(group);
             synchronized (this) {
                 exploration = started;
-                if (!group.equals(members)) {
-                    started.resize(members);
+                if (!group.equals(searchGroup())) {
+                    resize(members);
                 }
             }
             throwIfCancelled();
         }
         return started;
+    }
+
+    void pauseSearch(boolean pause) {
+        if (paused != pause) {
+            paused = pause;
+            explore().pause(pause);
+        }
     }
 
     Answer awaitExploration() {
@@ -95,5 +139,16 @@ final class PlannedRun implements TaskRun {
         if (started != null && !started.outcome().isDone()) {
             started.cancel();
         }
+    }
+
+    private synchronized List<Member> searchGroup() {
+        if (!coreSpared || cores() <= 1) {
+            return members;
+        }
+        List<Member> group = new ArrayList<>(members);
+        group.set(
+                0,
+                new Member(group.getFirst().peer(), Math.max(0, group.getFirst().threads() - 1)));
+        return group;
     }
 }

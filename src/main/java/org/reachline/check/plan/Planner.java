@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import com.google.common.base.Stopwatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,19 +35,16 @@ public final class Planner implements AutoCloseable {
     /** Composition recurses once or more for each component. */
     private static final long STACK_BYTES = 256L << 20;
 
-    /** Quicker tasks are not worth a forecast. */
-    private static final long MIN_FORECAST_MILLIS = 50;
-
     private final StoredResults results;
     private final Composer composer;
-    private final Savings savings;
+    private final TaskHistory history;
     private final ExecutorService planners = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
 
-    public Planner(Store store, MemoryPool memory, Savings savings) {
+    public Planner(Store store, MemoryPool memory) {
         results = new StoredResults(store);
         composer = new Composer(store, memory);
-        this.savings = savings;
+        history = new TaskHistory(store);
     }
 
     /** Whether these options let a task take the result of an identical one. A forced method is always run. */
@@ -61,14 +57,9 @@ public final class Planner implements AutoCloseable {
         return mayShareResults(options) ? results.outcome(task).map(Answer::reusing) : Optional.empty();
     }
 
-    /** Returns a hash that similar tasks share. */
-    public static long shapeOf(byte[] task) {
-        return TaskShape.of(CanonicalTask.decode(task));
-    }
-
-    /** Returns what happened to the latest task of a {@link #shapeOf shape} that took a while. May block. */
-    public Optional<Forecast> forecast(long shape) {
-        return results.forecast(shape);
+    /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
+    public Optional<Forecast> forecast(byte[] task) {
+        return history.forecast(TaskProfile.of(CanonicalTask.decode(task)));
     }
 
     /**
@@ -99,6 +90,7 @@ public final class Planner implements AutoCloseable {
     @Override
     public void close() {
         results.close();
+        history.close();
     }
 
     /**
@@ -126,7 +118,7 @@ public final class Planner implements AutoCloseable {
         CompletableFuture<Map<String, Long>> lookUp =
                 CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose(task, new TimeLimit(run, new WorkClock()::lap, options.maxStates()));
+            case COMPOSE -> compose(task, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, run);
         };
@@ -145,16 +137,13 @@ public final class Planner implements AutoCloseable {
     }
 
     private Answer race(Task task, CheckOptions options, PlannedRun run) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        long shape = TaskShape.of(task);
-        Pace pace = new Pace(savings, results.forecast(shape), TaskShape.isModular(task));
-        Answer answer = new Race(run, run::cores, pace, options.maxStates()).decide(budget -> compose(task, budget));
+        TaskProfile profile = TaskProfile.of(task);
+        MethodPolicy policy = new MethodPolicy(profile.clockRange() > 0, history.forecast(profile));
+        MethodRace race = new MethodRace(run, policy, new WorkClock()::lap, options.maxStates());
+        Answer answer = race.decide(budget -> compose(task, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {
-            Forecast forecast = pace.settle(answer.states(), answer.source() == Source.COMPOSED, stopwatch.elapsed());
-            if (forecast.millis() >= MIN_FORECAST_MILLIS) {
-                results.putForecast(shape, forecast);
-            }
+            history.record(profile, race.forecast(answer));
         }
         return answer;
     }

@@ -16,13 +16,11 @@ import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 
 /**
- * The outcomes and forecasts in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
+ * The outcomes in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
  * on in the background.
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] FORECAST = "forecast 2 ".getBytes(StandardCharsets.US_ASCII);
-
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;
@@ -33,10 +31,6 @@ final class StoredResults implements AutoCloseable {
 
     Optional<Outcome> outcome(byte[] task) {
         return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
-    }
-
-    Optional<Forecast> forecast(long shape) {
-        return store.get(forecastKey(shape)).map(bytes -> Cbor.read(bytes, Forecast.class));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */
@@ -55,10 +49,6 @@ final class StoredResults implements AutoCloseable {
         store.put(Bytes.concat(OUTCOME, task), Cbor.write(outcome));
     }
 
-    void putForecast(long shape, Forecast forecast) {
-        store.put(forecastKey(shape), Cbor.write(forecast));
-    }
-
     @Override
     public void close() {
         store.close();
@@ -66,9 +56,5 @@ final class StoredResults implements AutoCloseable {
 
     private static byte[] moduleKey(long hash) {
         return Bytes.concat(MODULE, Longs.toByteArray(hash));
-    }
-
-    private static byte[] forecastKey(long shape) {
-        return Bytes.concat(FORECAST, Longs.toByteArray(shape));
     }
 }

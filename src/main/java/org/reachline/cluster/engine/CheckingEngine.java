@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutorService;
 import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.Savings;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
@@ -44,7 +43,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         memory = new MemoryPool(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
-        planner = new Planner(store, memory, Savings.forNode());
+        planner = new Planner(store, memory);
         explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new TaskSpaces());
         disk = new DiskWatch(folder, explorer);
         drivers = new DriverThreads(threads);

@@ -3,7 +3,6 @@ package org.reachline.cluster.engine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
@@ -27,7 +26,7 @@ import org.reachline.task.Work;
  * Thread-safe.
  *
  * <p>Composition may go on after the exploration has failed. The attempt does not wait for that if it is to be
- * suspended, or if the leader can give the exploration more memory.
+ * suspended, or if the leader can give the exploration more memory and the composition promises nothing.
  */
 final class PlannedAttempt implements Engine.Coordinator {
     private final AttemptSpec attempt;
@@ -51,7 +50,11 @@ final class PlannedAttempt implements Engine.Coordinator {
                 .thenApply(this::answered)
                 .exceptionally(PlannedAttempt::failed)
                 .thenAccept(ending::complete);
-        whenExplorationFails(failure -> Failures.isOutOfMemory(failure) && nodes < attempt.mostNodes());
+        var _ = run.outOfRoom().thenAccept(failure -> {
+            if (Failures.isOutOfMemory(failure) && nodes < attempt.mostNodes()) {
+                endWith(failure);
+            }
+        });
     }
 
     @Override
@@ -73,7 +76,11 @@ final class PlannedAttempt implements Engine.Coordinator {
     @Override
     public void suspend() {
         var _ = exploration.thenAccept(Exploration::suspend);
-        whenExplorationFails(failure -> !Failures.isCancellation(failure));
+        var _ = explored.whenComplete((_, failure) -> {
+            if (failure != null && !Failures.isCancellation(failure)) {
+                endWith(failure);
+            }
+        });
     }
 
     @Override
@@ -81,12 +88,10 @@ final class PlannedAttempt implements Engine.Coordinator {
         run.cancel();
     }
 
-    private void whenExplorationFails(Predicate<Throwable> endsAttempt) {
-        var _ = explored.whenComplete((_, failure) -> {
-            if (failure != null && endsAttempt.test(failure) && ending.complete(failed(failure))) {
-                run.cancel();
-            }
-        });
+    private void endWith(Throwable failure) {
+        if (ending.complete(failed(failure))) {
+            run.cancel();
+        }
     }
 
     private TaskEnding answered(Answer answer) {

@@ -18,6 +18,7 @@ final class Handle implements Exploration {
     private volatile Progress progress = Progress.NONE;
     private volatile List<Assignment.Member> members;
     private volatile boolean suspending;
+    private volatile boolean paused;
 
     /** The outcome is held back until {@code freed} completes. */
     Handle(Actor coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
@@ -42,6 +43,11 @@ final class Handle implements Exploration {
     }
 
     @Override
+    public void pause(boolean pause) {
+        paused = pause;
+    }
+
+    @Override
     public void suspend() {
         suspending = true;
     }
@@ -53,6 +59,10 @@ final class Handle implements Exploration {
 
     List<Assignment.Member> members() {
         return members;
+    }
+
+    boolean paused() {
+        return paused;
     }
 
     boolean suspending() {

@@ -96,7 +96,8 @@ final class SearchController {
 
     private void search() {
         phase = Progress.Phase.SEARCHING;
-        poller.poll(Order.Phase.EXPAND, status -> {
+        boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
+        poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, status -> {
             if (options.failFast() && !parts.ledger().faults().isEmpty()) {
                 parts.finish().accept(false);
             } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
@@ -107,12 +108,20 @@ final class SearchController {
                         search();
                     }
                 });
+            } else if (paused) {
+                poller.afterPause(this::search);
             } else if (checkpointDue()) {
                 save();
             } else {
                 adjustGroup();
             }
         });
+    }
+
+    /** A paused search first leaves the nodes that it has lost. */
+    private boolean workersAreMembers() {
+        return parts.roster().within(parts.handle().members()).size()
+                == parts.roster().ready().size();
     }
 
     private void observe(Status status) {

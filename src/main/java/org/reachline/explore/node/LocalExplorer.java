@@ -163,6 +163,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public void pause(boolean paused) {
+            exploration.pause(paused);
+        }
+
+        @Override
         public void suspend() {
             exploration.suspend();
         }

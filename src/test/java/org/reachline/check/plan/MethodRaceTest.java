@@ -3,6 +3,7 @@ package org.reachline.check.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -19,13 +20,14 @@ import org.reachline.task.Outcome;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
-final class RaceTest {
+final class MethodRaceTest {
     private static final Outcome OUTCOME = PlainExplorer.explore(Models.parse(Models.PUSHER));
     private static final Answer COMPOSED = new Answer(OUTCOME, Source.COMPOSED, List.of());
 
     private final FakeExploration exploration = new FakeExploration(1);
     private final PlannedRun run = new PlannedRun(List.of(), _ -> exploration);
-    private final Race race = new Race(run, () -> 1, new Pace(new Savings(0), Optional.empty(), true), Long.MAX_VALUE);
+    private final MethodRace race = new MethodRace(
+            run, new MethodPolicy(true, Optional.empty()), Duration.ofSeconds(1)::toNanos, Long.MAX_VALUE);
 
     @Test
     void aCompositionThatIsFarAheadAnswersWithNoExploration() {

@@ -6,19 +6,20 @@ import org.reachline.compose.Budget;
 import org.reachline.task.NoVerdictException;
 
 /**
- * The budget of a composition that has no exploration to race. It ends one that has worked for two minutes longer than
- * exploring the states that it has found would take. One thread uses it.
+ * The budget of a composition that the user has asked for. It ends one that has worked for two minutes, plus a little
+ * for each state that it has found. One thread uses it.
  */
-final class TimeLimit implements Budget {
+final class CompositionAlone implements Budget {
     private static final Duration ALLOWANCE = Duration.ofMinutes(2);
+    private static final double NANOS_PER_STATE = 150;
 
     private final PlannedRun run;
     private final LongSupplier lapNanos;
     private final long maxStates;
-    private long workedNanos;
+    private Duration worked = Duration.ZERO;
 
     /** {@code lapNanos} gives the time worked since it was last asked. */
-    TimeLimit(PlannedRun run, LongSupplier lapNanos, long maxStates) {
+    CompositionAlone(PlannedRun run, LongSupplier lapNanos, long maxStates) {
         this.run = run;
         this.lapNanos = lapNanos;
         this.maxStates = maxStates;
@@ -27,12 +28,12 @@ final class TimeLimit implements Budget {
     @Override
     public void poll(long statesKnown) {
         run.throwIfCancelled();
-        workedNanos += lapNanos.getAsLong();
-        if (workedNanos - ALLOWANCE.toNanos() > Pace.explorationNanos(Math.min(statesKnown, maxStates))) {
+        worked = worked.plusNanos(lapNanos.getAsLong());
+        run.showComposition(worked.toMillis(), true);
+        if (worked.minus(ALLOWANCE).toNanos() > NANOS_PER_STATE * Math.min(statesKnown, maxStates)) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
-                    "composition gave up: it has taken "
-                            + Duration.ofNanos(workedNanos).toSeconds()
+                    "composition gave up: it has taken " + worked.toSeconds()
                             + " s, and finds states more slowly than exploration does");
         }
     }

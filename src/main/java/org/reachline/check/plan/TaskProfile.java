@@ -1,0 +1,62 @@
+package org.reachline.check.plan;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.reachline.canonical.Hashes;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.task.Task;
+
+/**
+ * What tells a production line from others, and its revisions from each other, when names are not known.
+ *
+ * @param outline a hash of the tree of instances and their initial tokens, which edits to timers, transitions, guards
+ *     and wiring leave alone
+ * @param clockRange the sum of the values at which the clocks stop
+ * @param parts hashes of the instances' nets and of their wiring; of a large task, only the smallest hashes
+ */
+record TaskProfile(long outline, long clockRange, List<Integer> parts) {
+    private static final int MOST_PARTS = 128;
+
+    static TaskProfile of(Task task) {
+        long outline = 0;
+        long clockRange = 0;
+        List<Long> parts = new ArrayList<>();
+        for (Configuration configuration : task.model().configurations()) {
+            outline += Hashes.of(outlineOf(configuration.instances(), configuration));
+            clockRange += Arrays.stream(configuration.clockStops()).sum();
+            parts.addAll(ModuleHashes.netsAndWiring(configuration));
+        }
+        return new TaskProfile(
+                outline,
+                clockRange,
+                parts.stream()
+                        .map(Long::intValue)
+                        .distinct()
+                        .sorted()
+                        .limit(MOST_PARTS)
+                        .toList());
+    }
+
+    /** Returns about 0 for the same task, about 0.1 after one edit, and 1 or more for another line. */
+    double distanceTo(TaskProfile other) {
+        int common =
+                Sets.intersection(Set.copyOf(parts), Set.copyOf(other.parts)).size();
+        double differing = 1 - 2.0 * common / Math.max(1, parts.size() + other.parts.size());
+        return differing + Math.abs(Math.log((clockRange + 1.0) / (other.clockRange + 1.0)));
+    }
+
+    private static long outlineOf(List<Instance> instances, Configuration configuration) {
+        long hash = 0;
+        for (Instance instance : instances) {
+            long tokens = instance.places().stream()
+                    .mapToLong(place -> configuration.places().get(place).tokens())
+                    .sum();
+            hash += Hashes.of(tokens, outlineOf(instance.children(), configuration));
+        }
+        return hash;
+    }
+}

@@ -2,7 +2,7 @@ package org.reachline.check.local;
 
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,7 +48,7 @@ final class LocalRunner implements AutoCloseable {
     private final Set<LocalRun> runs = new LinkedHashSet<>();
 
     private final Map<LocalRun, LocalAttempt> running = new LinkedHashMap<>();
-    private final Set<CompletableFuture<Void>> clearing = new HashSet<>();
+    private final Map<LocalAttempt, CompletableFuture<Void>> clearing = new HashMap<>();
     private boolean sharingQueued;
 
     LocalRunner(
@@ -87,7 +87,7 @@ final class LocalRunner implements AutoCloseable {
     /** Waits briefly for the runs that have ended or were cancelled to clear away their files. */
     @Override
     public void close() {
-        CompletableFuture.supplyAsync(() -> clearing.toArray(CompletableFuture<?>[]::new), decisions)
+        CompletableFuture.supplyAsync(() -> clearing.values().toArray(CompletableFuture<?>[]::new), decisions)
                 .thenCompose(CompletableFuture::allOf)
                 .orTimeout(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> null)
@@ -169,12 +169,12 @@ final class LocalRunner implements AutoCloseable {
         CompletableFuture<Void> cleared = new CompletableFuture<>();
         run.attempt = attempt;
         running.put(run, attempt);
-        clearing.add(cleared);
+        clearing.put(attempt, cleared);
         var _ = attempt.answer().thenAcceptAsync(run::complete, decisions);
         var _ = attempt.clearedAway()
                 .thenRun(() -> decide(() -> {
                     ended(run, attempt);
-                    clearing.remove(cleared);
+                    clearing.remove(attempt);
                     cleared.complete(null);
                 }));
     }

@@ -15,7 +15,7 @@ public interface Explorer extends AutoCloseable {
     /** Ends this node's part in a run's attempts up to this one, now, and frees their memory. */
     void abort(String run, long attempt);
 
-    /** Returns the runs that have files on this node. */
+    /** Returns the runs that have files on this node, or throws {@link java.io.UncheckedIOException}. */
     Set<String> storedRuns();
 
     /** Deletes this node's files of a run that will not be resumed. */

@@ -1,6 +1,7 @@
 package org.reachline.cluster.engine;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -43,7 +44,12 @@ final class DiskWatch implements AutoCloseable {
 
     private void look() {
         freeBytes = probe();
-        storedRuns = explorer.storedRuns();
+        try {
+            storedRuns = explorer.storedRuns();
+        } catch (UncheckedIOException unreadable) {
+            // The runs that were there still are, and a disk that cannot list them should get no more.
+            freeBytes = 0;
+        }
     }
 
     private long probe() {

@@ -4,16 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.CheckpointLog;
@@ -21,18 +19,21 @@ import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.Session;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
+import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.message.Sweep;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves and finds a run's checkpoints. A manifest is written once all its files are durable, and committed once it is
- * durable itself. Used by the coordinator's thread.
+ * Saves a run's checkpoints. A manifest is written once all its files are durable, and committed once it is durable
+ * itself. Each new checkpoint deletes all but the two before it. Used by the coordinator's thread.
  */
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
@@ -40,23 +41,34 @@ final class Checkpoints {
     private final Session session;
     private final Actor coordinator;
     private final CheckpointLog log;
-    private final Deque<Pointer> usable;
     private final Deque<Pointer> committed;
     private final Map<Pointer, List<StoredFile>> filesOf = new HashMap<>();
-    private final Set<String> lost = new HashSet<>();
+
+    /** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
+    private @Nullable CheckpointId inDoubt;
+
     private @Nullable Draft draft;
     private boolean committing;
     private int lastNumber;
 
     /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
-    private record Draft(int number, Manifest manifest, List<Seat> owners, List<List<StoredFile>> parts) {}
+    private record Draft(CheckpointId id, Manifest manifest, List<Seat> owners, List<List<StoredFile>> parts) {}
 
     Checkpoints(Session session, Actor coordinator, CheckpointLog log) {
         this.session = session;
         this.coordinator = coordinator;
         this.log = log;
-        usable = new ArrayDeque<>(Pointer.readAll(log.entries()));
-        committed = new ArrayDeque<>(usable);
+        committed = new ArrayDeque<>(Pointer.readAll(log.entries()));
+    }
+
+    /** Returns the checkpoints whose files are kept, newest first. */
+    List<Pointer> committed() {
+        return List.copyOf(committed);
+    }
+
+    /** Takes note of a committed checkpoint's files, so as to delete them in time. */
+    void learn(Pointer pointer, Manifest manifest) {
+        filesOf.put(pointer, manifest.files());
     }
 
     /** Whether a checkpoint is begun, and neither committed nor given up. */
@@ -69,65 +81,60 @@ final class Checkpoints {
         draft = null;
     }
 
-    /** Gives the newest checkpoint that is not known to be damaged, or the empty one. */
-    void findNewest(Consumer<Manifest> then) {
-        abandonDraft();
-        Pointer pointer = usable.peek();
-        if (pointer == null) {
-            then.accept(Manifest.empty(session.space().chooseEncoding()));
-            return;
-        }
-        Runnable tryOlder = () -> {
-            LOG.warn("checkpoint {} is damaged or lost", pointer.file());
-            usable.remove(pointer);
-            findNewest(then);
-        };
-        coordinator.await(
-                session.files()
-                        .read(pointer.file(), pointer.holders())
-                        .thenApply(bytes -> Cbor.read(bytes, Manifest.class)),
-                manifest -> {
-                    filesOf.put(pointer, manifest.files());
-                    if (manifest.files().stream().anyMatch(file -> lost.contains(file.name()))) {
-                        tryOlder.run();
-                    } else {
-                        then.accept(manifest);
-                    }
-                },
-                _ -> tryOlder.run());
-    }
-
-    /** Begins a checkpoint of some owners' files, and returns its number. The manifest has all else. */
-    int begin(Manifest manifest, List<Seat> owners) {
+    /** Begins a checkpoint of some owners' files, and returns their order. The manifest has all else. */
+    Order.Save begin(Manifest manifest, List<Seat> owners) {
         checkState(!busy(), "a checkpoint is under way");
-        draft = new Draft(++lastNumber, manifest, owners, new ArrayList<>());
-        return lastNumber;
+        CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
+        draft = new Draft(id, manifest, owners, new ArrayList<>());
+        return new Order.Save(id.number(), collectGarbage(id, Seat.nodesOf(owners)));
     }
 
-    /** Takes note of the files that workers have saved, or found to be lost. */
+    /** Returns the sweep for the owners' nodes, and deals with the garbage that they would miss. */
+    private Sweep collectGarbage(CheckpointId next, List<Peer> ownersNodes) {
+        Set<StoredFile> superseded = new LinkedHashSet<>();
+        while (committed.size() >= CheckpointLog.KEPT) {
+            Pointer old = committed.removeLast();
+            superseded.add(old.manifest());
+            superseded.addAll(Objects.requireNonNullElse(filesOf.remove(old), List.of()));
+        }
+        filesOf.values().forEach(kept -> kept.forEach(superseded::remove));
+        Sweep sweep = new Sweep(
+                next,
+                Stream.concat(committed.stream().map(Pointer::id), Stream.ofNullable(inDoubt))
+                        .toList());
+        Set<Peer> others = new LinkedHashSet<>(session.plan().spares());
+        others.add(session.environment().self());
+        for (StoredFile file : superseded) {
+            others.addAll(file.holders());
+            if (!sweep.removes(file.name()) && filesOf.keySet().containsAll(committed)) {
+                // It is from the log of a worker that has left.
+                session.files().delete(file.name(), file.holders());
+            }
+        }
+        ownersNodes.forEach(others::remove);
+        others.forEach(node -> session.files().sweep(node, sweep));
+        return sweep;
+    }
+
+    /** Takes note of the files that workers have saved. */
     void record(Status status) {
         for (Note note : status.notes()) {
-            if (note instanceof Note.Lost(String file)) {
-                lost.add(file);
-            } else if (note instanceof Note.NotSaved(int number, String cause) && isDraft(number)) {
+            Draft current = draft;
+            if (current == null) {
+                return;
+            }
+            if (note instanceof Note.NotSaved(int number, String cause)
+                    && number == current.id().number()) {
                 LOG.warn("a checkpoint was not saved: {}", cause);
                 draft = null;
-            } else if (note instanceof Note.Saved saved) {
-                add(saved);
+            } else if (note instanceof Note.Saved saved
+                    && saved.checkpoint() == current.id().number()) {
+                add(current, saved);
             }
         }
     }
 
-    private boolean isDraft(int number) {
-        return draft != null && draft.number() == number;
-    }
-
-    private void add(Note.Saved saved) {
-        Draft current = draft;
-        if (current == null || current.number() != saved.checkpoint()) {
-            delete(saved.snapshot());
-            return;
-        }
+    private void add(Draft current, Note.Saved saved) {
         current.parts()
                 .add(Stream.concat(saved.log().stream(), saved.snapshot().stream())
                         .toList());
@@ -141,40 +148,28 @@ final class Checkpoints {
         committing = true;
         Manifest manifest = whole.manifest()
                 .withFiles(whole.parts().stream().flatMap(List::stream).toList());
-        String name = "manifest-" + session.attempt() + "-" + whole.number();
+        String name = whole.id().manifest();
         RunFiles files = session.files();
         List<Peer> targets = CopyTargets.of(
                 session.environment().self(), whole.owners(), session.plan().spares());
-        CompletableFuture<Pointer> saved = files.write(name, Cbor.write(manifest))
+        CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
-                .thenApply(holders -> new Pointer(Pointer.VERSION, name, holders));
+                .thenApply(holders -> new Pointer(Pointer.VERSION, whole.id(), holders, manifest.busyNanos()));
         coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
     }
 
     private void commit(Pointer pointer, Manifest manifest) {
+        inDoubt = pointer.id();
         coordinator.await(
                 log.commit(Cbor.write(pointer)),
                 _ -> {
-                    LOG.debug("committed {}", pointer.file());
+                    LOG.debug("committed {}", pointer.id().manifest());
                     committing = false;
-                    filesOf.put(pointer, manifest.files());
-                    usable.push(pointer);
+                    inDoubt = null;
+                    learn(pointer, manifest);
                     committed.push(pointer);
-                    while (committed.size() > CheckpointLog.KEPT) {
-                        Pointer old = committed.removeLast();
-                        usable.remove(old);
-                        session.files().delete(old.file(), old.holders());
-                        Set<StoredFile> unused = new LinkedHashSet<>(filesOf.getOrDefault(old, List.of()));
-                        filesOf.remove(old);
-                        filesOf.values().forEach(kept -> kept.forEach(unused::remove));
-                        delete(unused);
-                    }
                 },
                 this::giveUp);
-    }
-
-    private void delete(Collection<StoredFile> files) {
-        files.forEach(file -> session.files().delete(file.name(), file.holders()));
     }
 
     private void giveUp(Throwable cause) {

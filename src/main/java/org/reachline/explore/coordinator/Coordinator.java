@@ -9,6 +9,7 @@ import org.reachline.encoding.Unboundedness;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
@@ -41,6 +42,7 @@ public final class Coordinator extends Actor {
     private final Waves waves;
     private final Roster roster;
     private final Checkpoints checkpoints;
+    private final Recovery recovery;
     private final Ledger ledger = new Ledger();
     private final Handle handle;
     private final long startNanos;
@@ -58,8 +60,12 @@ public final class Coordinator extends Actor {
         waves = new Waves(session, this, this::record);
         roster = new Roster(session, waves);
         checkpoints = new Checkpoints(session, this, log);
+        recovery = new Recovery(session, this, checkpoints, handle::members);
         startNanos = session.nanoTime();
-        execute(() -> checkpoints.findNewest(this::startFrom));
+        if (!checkpoints.committed().isEmpty()) {
+            handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
+        }
+        execute(() -> recovery.findNewest(this::startFrom));
     }
 
     public Exploration exploration() {
@@ -80,15 +86,16 @@ public final class Coordinator extends Actor {
         roster.enlist(
                 handle.members(),
                 workers,
-                () -> new SearchController(session, options, parts, manifest).start(manifest));
+                () -> new SearchController(session, options, parts, manifest).start(manifest, recovery.patience()));
     }
 
     private void record(Status status) {
         ledger.record(status);
         checkpoints.record(status);
         for (Note note : status.notes()) {
-            if (note instanceof Note.Lost) {
-                restart = () -> checkpoints.findNewest(this::startFrom);
+            if (note instanceof Note.Lost lost) {
+                recovery.record(lost);
+                restart = () -> recovery.findNewest(this::startFrom);
             } else if (note instanceof Note.Outgrown(State source)) {
                 restart = () -> startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
             }
@@ -113,6 +120,10 @@ public final class Coordinator extends Actor {
         if (tracer != null) {
             tracer.advance();
             return 0;
+        }
+        recovery.advance();
+        if (searching && handle.suspending() && handle.progress().phase() == Progress.Phase.RESTORING) {
+            throw new InterruptedAttemptException("suspended");
         }
         Runnable afterDismissal = restart;
         if (searching && afterDismissal != null) {

@@ -1,8 +1,10 @@
 package org.reachline.explore.coordinator;
 
+import com.github.luben.zstd.Zstd;
 import java.util.List;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Sighting;
+import org.reachline.store.Cbor;
 
 /**
  * A checkpoint: every state that was visited or pending at one consistent cut, and what was found and spent until then.
@@ -25,6 +27,15 @@ record Manifest(
     /** Returns the checkpoint of a run that has done nothing. */
     static Manifest empty(byte[] encoding) {
         return new Manifest(List.of(), encoding, new byte[0], 0, 0, List.of(), 0, 0, 0, true);
+    }
+
+    /** Its files repeat a few nodes and prefixes, so it shrinks to a few bytes for each. */
+    byte[] toBytes() {
+        return Zstd.compress(Cbor.write(this), 1);
+    }
+
+    static Manifest read(byte[] bytes) {
+        return Cbor.read(Zstd.decompress(bytes), Manifest.class);
     }
 
     Manifest withFiles(List<StoredFile> stored) {

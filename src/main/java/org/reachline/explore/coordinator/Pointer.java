@@ -3,6 +3,8 @@ package org.reachline.explore.coordinator;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.StoredFile;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 
@@ -11,9 +13,14 @@ import org.reachline.transport.Peer;
  *
  * @param version of the pointer, the manifest, and the batches in its files
  * @param holders the nodes that hold the manifest
+ * @param busyNanos the work that the checkpoint saves
  */
-record Pointer(int version, String file, List<Peer> holders) {
-    static final int VERSION = 4;
+record Pointer(int version, CheckpointId id, List<Peer> holders, long busyNanos) {
+    static final int VERSION = 5;
+
+    StoredFile manifest() {
+        return new StoredFile(id.manifest(), holders);
+    }
 
     /** Reads the entries of a log, and passes over those of another version. */
     static List<Pointer> readAll(List<byte[]> entries) {

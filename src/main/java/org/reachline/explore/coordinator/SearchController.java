@@ -2,19 +2,19 @@ package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
-import org.reachline.explore.message.StoredFile;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -30,6 +30,12 @@ final class SearchController {
 
     /** A checkpoint holds everything, so large ones are further apart than the user asked. */
     private static final int SEARCHING_PER_SAVING = 20;
+
+    /** A machine that searches alone loses its work only if the user ends it. */
+    private static final int SEARCHING_ALONE_PER_SAVING = 60;
+
+    /** Keeps the order to load them far below the largest message. */
+    private static final int FILES_PER_ORDER = 4096;
 
     private final Session session;
     private final CheckOptions options;
@@ -64,29 +70,33 @@ final class SearchController {
         savedNanos = startNanos;
     }
 
-    void start(Manifest from) {
+    void start(Manifest from, Patience patience) {
         parts.waves().send(parts.roster().ready(), balancer.current(), _ -> {
             if (from.files().isEmpty()) {
                 parts.waves().send(parts.roster().ready(), new Order.Begin(), _ -> search());
             } else {
-                restore(from);
+                phase = Progress.Phase.RESTORING;
+                restore(from, 0, patience);
             }
         });
     }
 
-    private void restore(Manifest from) {
-        phase = Progress.Phase.RESTORING;
+    private void restore(Manifest from, int filesRead, Patience patience) {
         List<Seat> owners = balancer.current().owners();
-        List<Order.Reading> readings = new ArrayList<>();
-        for (StoredFile file : from.files()) {
-            readings.add(new Order.Reading(
-                    owners.get(readings.size() % owners.size()).number(), file));
-        }
+        int end = Math.min(from.files().size(), filesRead + FILES_PER_ORDER);
+        List<Order.Reading> readings = IntStream.range(filesRead, end)
+                .mapToObj(index -> new Order.Reading(
+                        owners.get(index % owners.size()).number(), from.files().get(index)))
+                .toList();
         parts.waves()
                 .send(
                         owners,
-                        new Order.Load(readings),
+                        new Order.Load(readings, patience),
                         _ -> poller.settle(status -> {
+                            if (end < from.files().size()) {
+                                restore(from, end, patience);
+                                return;
+                            }
                             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
                             savedNanos = session.nanoTime();
                             balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
@@ -199,8 +209,11 @@ final class SearchController {
     }
 
     private boolean checkpointDue() {
-        long interval =
-                Math.max(TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()), SEARCHING_PER_SAVING * savingNanos);
+        boolean alone = session.plan().spares().isEmpty()
+                && balancer.current().owners().stream().allMatch(session::isLocal);
+        long interval = Math.max(
+                TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
+                (alone ? SEARCHING_ALONE_PER_SAVING : SEARCHING_PER_SAVING) * savingNanos);
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending() || session.nanoTime() - savedNanos >= interval);
     }
@@ -214,7 +227,7 @@ final class SearchController {
             parts.waves()
                     .send(
                             owners,
-                            new Order.Save(parts.checkpoints().begin(manifest, owners)),
+                            parts.checkpoints().begin(manifest, owners),
                             _ -> poller.settle(_ -> {
                                 savedNanos = session.nanoTime();
                                 savingNanos = savedNanos - heldNanos;

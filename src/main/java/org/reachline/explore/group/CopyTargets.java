@@ -14,8 +14,7 @@ public final class CopyTargets {
 
     /** Each node starts with its successor in the group, so that the copies spread evenly. */
     public static List<Peer> of(Peer node, List<Seat> group, List<Peer> spares) {
-        List<Peer> others =
-                new ArrayList<>(group.stream().map(Seat::node).distinct().toList());
+        List<Peer> others = new ArrayList<>(Seat.nodesOf(group));
         Collections.rotate(others, -others.indexOf(node));
         others.addAll(spares);
         others.removeIf(peer -> peer.name().equals(node.name()));

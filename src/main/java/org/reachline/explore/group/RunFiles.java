@@ -1,7 +1,9 @@
 package org.reachline.explore.group;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.message.Sweep;
 import org.reachline.transport.Peer;
 
 /** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */
@@ -15,8 +17,11 @@ public interface RunFiles {
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
 
-    /** Reads the first intact copy, from this node or else from the holders. */
-    CompletableFuture<byte[]> read(String name, List<Peer> holders);
+    /** Reads one node's copy, or gives nothing if that is missing or damaged. Fails if the node does not say. */
+    CompletableFuture<Optional<byte[]>> read(String name, Peer holder);
+
+    /** Deletes the garbage on a node, if it can be reached. */
+    void sweep(Peer node, Sweep sweep);
 
     /** Deletes a file from the holders that can be reached. */
     void delete(String name, List<Peer> holders);

@@ -6,6 +6,7 @@ import org.reachline.graph.Tally;
 import org.reachline.model.State;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Sighting;
+import org.reachline.transport.Peer;
 
 /** Something that one worker tells the coordinator once, in its next report. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -30,8 +31,8 @@ public sealed interface Note {
     /** A worker's part of a checkpoint could not be made durable. */
     record NotSaved(int checkpoint, String cause) implements Note {}
 
-    /** No intact copy of a file can be read. */
-    record Lost(String file) implements Note {}
+    /** Each holder of a file has no intact copy, or is one of the {@code silent} nodes. */
+    record Lost(String file, List<Peer> silent) implements Note {}
 
     /** A worker has counted all that it owns. */
     record Counted(List<Tally> tallies) implements Note {}

@@ -21,7 +21,7 @@ public sealed interface Order {
     record Begin() implements Order {}
 
     /** Makes each of some workers read a file of a checkpoint, and pass on what it does not own. */
-    record Load(List<Reading> readings) implements Order {}
+    record Load(List<Reading> readings, Patience patience) implements Order {}
 
     /**
      * Enters a phase, or stays in it.
@@ -33,8 +33,8 @@ public sealed interface Order {
     /** Notes a sample of this many edges. */
     record Survey(int sampleSize) implements Order {}
 
-    /** At a consistent cut: writes everything to files, and starts making those durable. */
-    record Save(int checkpoint) implements Order {}
+    /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable. */
+    record Save(int checkpoint, Sweep sweep) implements Order {}
 
     /** Frees everything and ends the worker. */
     record Leave() implements Order {}

@@ -1,9 +1,14 @@
 package org.reachline.explore.message;
 
+import java.util.List;
 import org.reachline.transport.Peer;
 
 /** A party of an attempt, and its node. No number is given twice in an attempt. */
 public record Seat(int number, Peer node) {
     /** The number of the coordinator. Workers count from 0. */
     public static final int COORDINATOR = -1;
+
+    public static List<Peer> nodesOf(List<Seat> seats) {
+        return seats.stream().map(Seat::node).distinct().toList();
+    }
 }

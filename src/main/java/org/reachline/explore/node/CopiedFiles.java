@@ -2,11 +2,12 @@ package org.reachline.explore.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.Sweep;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
@@ -32,23 +33,6 @@ final class CopiedFiles implements RunFiles {
         this.disk = disk;
     }
 
-    /** Answers another node's request. It blocks. */
-    static byte[] serve(RunFolders folders, byte[] payload) {
-        Request request = Cbor.read(payload, Request.class);
-        return switch (request.operation()) {
-            case KEEP -> {
-                folders.write(request.run(), request.name(), request.content());
-                folders.sync(request.run(), request.name());
-                yield NOTHING;
-            }
-            case READ -> folders.read(request.run(), request.name());
-            case DELETE -> {
-                folders.delete(request.run(), request.name());
-                yield NOTHING;
-            }
-        };
-    }
-
     @Override
     public CompletableFuture<Void> write(String name, byte[] bytes) {
         return CompletableFuture.runAsync(() -> folders.write(run, name, bytes), disk);
@@ -60,7 +44,7 @@ final class CopiedFiles implements RunFiles {
         if (candidates.isEmpty()) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
-        return synced.thenApplyAsync(_ -> folders.read(run, name), disk)
+        return synced.thenApplyAsync(_ -> folders.read(run, name).orElseThrow(), disk)
                 .thenCompose(content -> firstOf(
                         candidates,
                         peer -> call(peer, Operation.KEEP, name, content)
@@ -68,15 +52,21 @@ final class CopiedFiles implements RunFiles {
     }
 
     @Override
-    public CompletableFuture<byte[]> read(String name, List<Peer> holders) {
-        List<Peer> sources = Stream.concat(Stream.of(transport.self()), holders.stream())
-                .distinct()
-                .toList();
-        return firstOf(
-                sources,
-                peer -> isSelf(peer)
-                        ? CompletableFuture.supplyAsync(() -> folders.read(run, name), disk)
-                        : call(peer, Operation.READ, name, NOTHING));
+    public CompletableFuture<Optional<byte[]>> read(String name, Peer holder) {
+        return isSelf(holder)
+                ? CompletableFuture.supplyAsync(() -> folders.read(run, name), disk)
+                : call(holder, Operation.READ, name, NOTHING)
+                        .thenApply(content -> Optional.of(content).filter(bytes -> bytes.length > 0));
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The next sweep finds what stays behind.
+    public void sweep(Peer node, Sweep sweep) {
+        if (isSelf(node)) {
+            CompletableFuture.runAsync(() -> folders.deleteAll(run, sweep::removes), syncs);
+        } else {
+            call(node, Operation.SWEEP, "", Cbor.write(sweep));
+        }
     }
 
     @Override
@@ -106,10 +96,12 @@ final class CopiedFiles implements RunFiles {
         return transport.call(peer, Topic.SEGMENTS, Cbor.write(new Request(operation, run, name, content)), TIMEOUT);
     }
 
+    /** No file is empty, so an empty answer to {@code READ} says that there is no intact copy. */
     enum Operation {
         KEEP,
         READ,
-        DELETE
+        DELETE,
+        SWEEP
     }
 
     record Request(Operation operation, String run, String name, byte[] content) {}

@@ -2,7 +2,6 @@ package org.reachline.explore.node;
 
 import java.nio.file.Path;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -45,9 +44,7 @@ public final class NodeExplorer implements Explorer {
         this.spaces = spaces;
         folders = new RunFolders(folder);
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
-        transport.serve(
-                Topic.SEGMENTS,
-                payload -> CompletableFuture.supplyAsync(() -> CopiedFiles.serve(folders, payload), syncs));
+        transport.serve(Topic.SEGMENTS, new FileServer(folders, disk, syncs)::serve);
     }
 
     @Override

@@ -12,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class RunFolders {
     private static final int VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final long FULL_BELOW_BYTES = 16 << 20;
     private static final Pattern NAME = Pattern.compile("[\\w-]{1,200}");
 
     private final Path root;
@@ -72,7 +75,7 @@ final class RunFolders {
                 file.truncate(file.position());
             }
         } catch (IOException e) {
-            throw diskFull(e);
+            throw failure(e);
         }
     }
 
@@ -82,20 +85,19 @@ final class RunFolders {
                 DurableFiles.sync(path);
             }
         } catch (IOException e) {
-            throw diskFull(e);
+            throw failure(e);
         }
     }
 
-    private static RuntimeException diskFull(IOException cause) {
-        return cause instanceof NoSuchFileException
-                ? new UncheckedIOException(cause)
-                : new NoVerdictException(
-                        NoVerdictException.Reason.DISK_FULL,
-                        "the disk is full or cannot be written: " + cause.getMessage());
+    /** Java tells the cause only in words, so the room that is left decides whether the disk is full. */
+    private RuntimeException failure(IOException cause) {
+        return Files.isDirectory(root) && root.toFile().getUsableSpace() < FULL_BELOW_BYTES
+                ? new NoVerdictException(NoVerdictException.Reason.DISK_FULL, "the disk is full: " + cause.getMessage())
+                : new UncheckedIOException(cause);
     }
 
-    /** Throws {@link UncheckedIOException} if the file is missing or damaged. */
-    byte[] read(String run, String name) {
+    /** Returns nothing if the file is missing or damaged. Throws {@link UncheckedIOException} if it cannot tell. */
+    Optional<byte[]> read(String run, String name) {
         try (FileChannel file = FileChannel.open(pathOf(run, name))) {
             ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
             ByteBuffer content =
@@ -106,9 +108,11 @@ final class RunFolders {
                 read = file.read(parts);
             } while (read > 0 && content.hasRemaining());
             if (header.getInt(0) != VERSION || header.getInt(Integer.BYTES) != checksum(run, name, content.array())) {
-                throw new IOException(name + " is damaged");
+                return Optional.empty();
             }
-            return content.array();
+            return Optional.of(content.array());
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -126,14 +130,25 @@ final class RunFolders {
         }
     }
 
+    void deleteAll(String run, Predicate<String> garbage) {
+        namesIn(folderOf(run), Files::isRegularFile).stream().filter(garbage).forEach(name -> delete(run, name));
+    }
+
+    /** Throws {@link UncheckedIOException} if they cannot be listed. */
     Set<String> runs() {
-        try (Stream<Path> folders = Files.list(root)) {
-            return folders.filter(Files::isDirectory)
-                    .map(folder -> folder.getFileName().toString())
+        return namesIn(root, Files::isDirectory);
+    }
+
+    private static Set<String> namesIn(Path folder, Predicate<Path> wanted) {
+        try (Stream<Path> paths = Files.list(folder)) {
+            return paths.filter(wanted)
+                    .map(path -> path.getFileName().toString())
                     .filter(NAME.asMatchPredicate())
                     .collect(Collectors.toSet());
-        } catch (IOException _) {
+        } catch (NoSuchFileException _) {
             return Set.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -4,8 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.StoredFile;
@@ -16,8 +15,7 @@ import org.reachline.store.Cbor;
 final class CheckpointReader {
     private static final int MOST_AHEAD = 4;
 
-    private final Actor worker;
-    private final RunFiles files;
+    private final FileFinder finder;
     private final Consumer<Note> notes;
     private final Deque<StoredFile> unread;
     private final Deque<byte[]> read = new ArrayDeque<>();
@@ -25,9 +23,8 @@ final class CheckpointReader {
     /** A file that is lost stays in this count, so the worker never seems to have finished. */
     private int ahead;
 
-    CheckpointReader(Actor worker, RunFiles files, List<StoredFile> wanted, Consumer<Note> notes) {
-        this.worker = worker;
-        this.files = files;
+    CheckpointReader(FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
+        this.finder = finder;
         this.notes = notes;
         unread = new ArrayDeque<>(wanted);
     }
@@ -40,9 +37,9 @@ final class CheckpointReader {
     boolean advance(Shards shards) {
         for (; ahead < MOST_AHEAD && !unread.isEmpty(); ahead++) {
             StoredFile file = unread.remove();
-            worker.await(
-                    files.read(file.name(), file.holders()), read::add, _ -> notes.accept(new Note.Lost(file.name())));
+            finder.find(file, read::add, () -> notes.accept(new Note.Lost(file.name(), finder.givenUp())));
         }
+        finder.advance();
         byte[] content = read.poll();
         if (content != null) {
             ahead--;

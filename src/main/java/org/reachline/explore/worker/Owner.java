@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
+import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.group.Session;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
@@ -49,7 +52,7 @@ final class Owner implements AutoCloseable {
         this.network = network;
         long seed = HashCommon.mix(session.attempt()) + seat.number();
         shards = session.space().newShards(encoding, session.environment().memory(), seed);
-        log = new FileSeries(session, worker, "states-" + session.attempt() + "-log-" + seat.number() + "-");
+        log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
     void obey(Order order) {
@@ -65,7 +68,7 @@ final class Owner implements AutoCloseable {
                     shards.addEntries();
                 }
             }
-            case Order.Load load -> load(load);
+            case Order.Load load -> load(load, exchange.owners());
             case Order.Poll poll -> {
                 phase = poll.phase();
                 exchange.grant(poll.creditBytes());
@@ -74,7 +77,7 @@ final class Owner implements AutoCloseable {
                 notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), unsurveyedNanos));
                 unsurveyedNanos = 0;
             }
-            case Order.Save save -> save(save.checkpoint(), exchange.owners());
+            case Order.Save save -> save(save, exchange.owners());
             case Order.Join _, Order.Assign _, Order.Leave _ -> {}
         }
     }
@@ -182,10 +185,9 @@ final class Owner implements AutoCloseable {
         }
     }
 
-    private void load(Order.Load order) {
+    private void load(Order.Load order, List<Seat> owners) {
         reader = new CheckpointReader(
-                worker,
-                session.files(),
+                new FileFinder(session, worker, order.patience(), Seat.nodesOf(owners)),
                 order.readings().stream()
                         .filter(reading -> reading.worker() == seat.number())
                         .map(Order.Reading::file)
@@ -193,10 +195,14 @@ final class Owner implements AutoCloseable {
                 notes::add);
     }
 
-    private void save(int checkpoint, List<Seat> owners) {
+    private void save(Order.Save order, List<Seat> owners) {
         if (owning) {
+            int checkpoint = order.checkpoint();
+            if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
+                session.files().sweep(seat.node(), order.sweep());
+            }
             shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(0, batch)));
-            String prefix = "states-" + session.attempt() + "-" + checkpoint + "-" + seat.number() + "-";
+            String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
             writer = new CheckpointWriter(
                     checkpoint,
                     log,

@@ -1,0 +1,24 @@
+package org.reachline.explore.message;
+
+import java.util.List;
+import java.util.regex.Matcher;
+
+/**
+ * Says which of a run's files are garbage: those of all checkpoints before one, except a few. It needs no list of files,
+ * so it also finds those that a crash or a failed checkpoint left. It is harmless however late it arrives.
+ */
+public record Sweep(CheckpointId before, List<CheckpointId> kept) {
+    public boolean removes(String file) {
+        Matcher name = CheckpointId.FILE_NAME.matcher(file);
+        if (!name.matches()) {
+            return false;
+        }
+        long attempt = Long.parseLong(name.group(1));
+        if (name.group(2) == null) {
+            return attempt < before.attempt() && kept.stream().noneMatch(id -> id.attempt() == attempt);
+        }
+        int number = Integer.parseInt(name.group(2));
+        boolean earlier = attempt < before.attempt() || (attempt == before.attempt() && number < before.number());
+        return earlier && !kept.contains(new CheckpointId(attempt, number));
+    }
+}

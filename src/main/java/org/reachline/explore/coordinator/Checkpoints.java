@@ -150,8 +150,7 @@ final class Checkpoints {
                 .withFiles(whole.parts().stream().flatMap(List::stream).toList());
         String name = whole.id().manifest();
         RunFiles files = session.files();
-        List<Peer> targets = CopyTargets.of(
-                session.environment().self(), whole.owners(), session.plan().spares());
+        List<Peer> targets = CopyTargets.of(session.environment().self(), whole.owners(), session.plan());
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
                 .thenApply(holders -> new Pointer(Pointer.VERSION, whole.id(), holders, manifest.busyNanos()));

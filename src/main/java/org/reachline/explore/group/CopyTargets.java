@@ -3,6 +3,7 @@ package org.reachline.explore.group;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.Seat;
 import org.reachline.transport.Peer;
 
@@ -13,10 +14,17 @@ public final class CopyTargets {
     private CopyTargets() {}
 
     /** Each node starts with its successor in the group, so that the copies spread evenly. */
-    public static List<Peer> of(Peer node, List<Seat> group, List<Peer> spares) {
+    public static List<Peer> of(Peer node, List<Seat> group, Plan plan) {
         List<Peer> others = new ArrayList<>(Seat.nodesOf(group));
         Collections.rotate(others, -others.indexOf(node));
-        others.addAll(spares);
+        others.addAll(plan.spares());
+        others.add(plan.coordinator());
+        return among(node, others);
+    }
+
+    /** Returns the first few of some nodes that suit. */
+    public static List<Peer> among(Peer node, List<Peer> candidates) {
+        List<Peer> others = new ArrayList<>(candidates);
         others.removeIf(peer -> peer.name().equals(node.name()));
         if (others.stream().anyMatch(peer -> !peer.machine().equals(node.machine()))) {
             others.removeIf(peer -> peer.machine().equals(node.machine()));

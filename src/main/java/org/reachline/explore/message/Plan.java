@@ -7,6 +7,6 @@ import org.reachline.transport.Peer;
  * The fixed facts of an attempt.
  *
  * @param task the task's canonical bytes
- * @param spares nodes outside the group that may keep copies of checkpoints
+ * @param spares nodes that may keep copies of checkpoints when all owners share a machine
  */
 public record Plan(byte[] task, Peer coordinator, List<Peer> spares) {}

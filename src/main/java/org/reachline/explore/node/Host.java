@@ -1,9 +1,11 @@
 package org.reachline.explore.node;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
@@ -11,6 +13,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.Environment;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Envelope;
@@ -19,6 +22,7 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.worker.Worker;
+import org.reachline.transport.Peer;
 
 /**
  * Keeps the actors of the attempts on one node, and fences them: a message reaches only the attempt that it names, a
@@ -37,10 +41,15 @@ public final class Host {
 
     /** Starts leading an attempt. Its outcome completes once this node has freed the attempt's memory. */
     public synchronized Exploration start(Assignment assignment, CheckpointLog checkpoints) {
+        // Members that own no shards, yet or any more, can keep copies too.
+        List<Peer> others = Stream.concat(
+                        assignment.spares().stream(),
+                        assignment.members().stream().map(Assignment.Member::peer))
+                .toList();
         Attempt attempt = admit(
                 assignment.run(),
                 assignment.attempt(),
-                new Plan(assignment.task(), environment.self(), assignment.spares()));
+                new Plan(assignment.task(), environment.self(), CopyTargets.among(environment.self(), others)));
         if (attempt == null) {
             throw new InterruptedAttemptException("a later attempt has begun");
         }

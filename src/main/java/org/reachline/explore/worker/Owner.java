@@ -208,7 +208,7 @@ final class Owner implements AutoCloseable {
                     log,
                     new FileSeries(session, worker, prefix),
                     shards.snapshot(),
-                    CopyTargets.of(seat.node(), owners, session.plan().spares()),
+                    CopyTargets.of(seat.node(), owners, session.plan()),
                     notes::add);
         }
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
+import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
@@ -30,10 +31,10 @@ final class PackedShards implements Shards {
     /** Work is counted in words of states and successors. A chunk costs about this much besides. */
     private static final int WORK_PER_CHUNK = 32;
 
-    private static final int WORK_PER_SLICE = 1 << 15;
     private static final int WORDS_PER_SIFTING = 1 << 16;
 
     private final Task task;
+    private final Portions portions;
     private final StateGraph graph;
     private final Shape shape;
     private final BatchCodec codec;
@@ -61,13 +62,14 @@ final class PackedShards implements Shards {
         }
     }
 
-    PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed) {
+    PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed, Portions portions) {
+        this.portions = portions;
         this.task = task;
         this.graph = graph;
         shape = Shape.of(graph);
         codec = new BatchCodec(shape);
         expansion = new Expansion(graph);
-        log = new StateLog(shape);
+        log = new StateLog(shape, portions.batchBytes());
         chunk = new long[CHUNK_STATES * shape.words()];
         states = new long[task.model().configurations().size()];
         routes = new Routes(shape, new ShardMap(new byte[0], new short[0]), -1);
@@ -126,8 +128,8 @@ final class PackedShards implements Shards {
     @Override
     public boolean expand() {
         boolean any = pending.size() > 0;
-        for (int work = 0; work < WORK_PER_SLICE && pending.size() > 0; ) {
-            int count = pending.take(chunk, CHUNK_STATES);
+        for (int work = 0; work < portions.work() && pending.size() > 0; ) {
+            int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
             for (int done = 0; done < count; ) {
                 buffer.setLength(0);
                 done = expansion.expand(chunk, done, count, buffer);

@@ -8,6 +8,7 @@ import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
 import org.reachline.model.State;
 import org.reachline.shard.Division;
+import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
@@ -21,13 +22,19 @@ public final class PackedSpace implements StateSpace {
     private static final int PENDING_STATES_PER_OWNER = 1024;
 
     private final Task task;
+    private final Portions portions;
     private final StateGraphs graphs;
     private byte[] openEncoding = {};
     private @Nullable StateGraph open;
 
     public PackedSpace(Task task) {
+        this(task, new PackedGraphs(task, Store.NONE), Portions.DEFAULT);
+    }
+
+    public PackedSpace(Task task, StateGraphs graphs, Portions portions) {
+        this.portions = portions;
         this.task = task;
-        graphs = new PackedGraphs(task, Store.NONE);
+        this.graphs = graphs;
     }
 
     @Override
@@ -47,7 +54,7 @@ public final class PackedSpace implements StateSpace {
 
     @Override
     public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
-        return new PackedShards(task, graphOf(encoding), memory, seed);
+        return new PackedShards(task, graphOf(encoding), memory, seed, portions);
     }
 
     /** The first owner builds the tables, and the others wait for them. */

@@ -7,14 +7,14 @@ import org.reachline.shard.packed.table.StateBytes;
 
 /** Gathers the states that enter an owner's visited set into batches for its log. One thread uses it. */
 final class StateLog {
-    private static final int FULL_BYTES = 1 << 20;
-
+    private final int fullBytes;
     private final Shape shape;
     private final BatchCodec codec;
     private byte[] batch;
     private int size;
 
-    StateLog(Shape shape) {
+    StateLog(Shape shape, int fullBytes) {
+        this.fullBytes = fullBytes;
         this.shape = shape;
         codec = new BatchCodec(shape);
         batch = codec.blank(BatchKind.KNOWN, 0);
@@ -23,7 +23,7 @@ final class StateLog {
     void add(long[] states, int count) {
         int length = codec.lengthOf(size + count);
         if (batch.length < length) {
-            batch = Arrays.copyOf(batch, length + Math.min(length, FULL_BYTES / 8));
+            batch = Arrays.copyOf(batch, length + Math.min(length, fullBytes / 8));
         }
         StateBytes.write(shape, states, count, batch, BatchCodec.HEADER_BYTES + size * shape.bytes());
         size += count;
@@ -31,7 +31,7 @@ final class StateLog {
 
     Optional<byte[]> take(boolean evenIfSmall) {
         int length = codec.lengthOf(size);
-        if (size == 0 || (length < FULL_BYTES && !evenIfSmall)) {
+        if (size == 0 || (length < fullBytes && !evenIfSmall)) {
             return Optional.empty();
         }
         size = 0;

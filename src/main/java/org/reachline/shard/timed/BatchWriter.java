@@ -14,8 +14,7 @@ import org.reachline.symbolic.SetGraph;
  * pending set. A layout is spelled out once, and so is each node of the sets.
  */
 final class BatchWriter {
-    static final int FULL_BYTES = 1 << 20;
-
+    private final int fullBytes;
     private final MarkingStore markings;
     private final NumberWriter out = new NumberWriter();
     private final SetWriter sets;
@@ -23,7 +22,8 @@ final class BatchWriter {
     private final Int2IntOpenHashMap layoutNumbers = new Int2IntOpenHashMap();
     private final IntArrayList key = new IntArrayList();
 
-    BatchWriter(SetGraph graph, MarkingStore markings) {
+    BatchWriter(SetGraph graph, MarkingStore markings, int fullBytes) {
+        this.fullBytes = fullBytes;
         this.markings = markings;
         sets = graph.sets().writer(out);
     }
@@ -43,7 +43,7 @@ final class BatchWriter {
     }
 
     boolean full() {
-        return out.length() >= FULL_BYTES;
+        return out.length() >= fullBytes;
     }
 
     byte[] finish() {

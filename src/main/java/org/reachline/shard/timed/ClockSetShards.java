@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
+import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
@@ -39,12 +40,12 @@ final class ClockSetShards implements Shards {
     /** Work is counted in words of new nodes. A visit costs about this much besides. */
     private static final int WORK_PER_VISIT = 40;
 
-    private static final int WORK_PER_SLICE = 30_000;
     private static final int MARKINGS_PER_COUNT = 64;
 
     /** A marking's tag is 0, or its shard plus 1. */
     private static final int NO_SHARD = 0;
 
+    private final Portions portions;
     private final MemoryAccount memory;
     private final SetGraph graph;
     private final ClockSets sets;
@@ -68,7 +69,8 @@ final class ClockSetShards implements Shards {
     private int self;
     private int lastCounted = NONE;
 
-    ClockSetShards(MarkingKeys keys, MemoryPool pool) {
+    ClockSetShards(MarkingKeys keys, MemoryPool pool, Portions portions) {
+        this.portions = portions;
         memory = new MemoryAccount(pool);
         try {
             graph = new SetGraph(keys, memory);
@@ -80,7 +82,7 @@ final class ClockSetShards implements Shards {
         sets = graph.sets();
         states = new long[keys.nets().size()];
         deadlocked = new boolean[states.length];
-        outbox = new Outbox(graph, markings, this::release);
+        outbox = new Outbox(graph, markings, portions.batchBytes(), this::release);
         census = new EdgeCensus(graph);
         growth = new GrowthWatch(graph);
         function = new ShardFunction(keys, map.function());
@@ -136,7 +138,7 @@ final class ClockSetShards implements Shards {
     @Override
     public boolean expand() {
         boolean any = frontier.size() > 0;
-        for (long work = 0; work < WORK_PER_SLICE && frontier.size() > 0; ) {
+        for (long work = 0; work < portions.work() && frontier.size() > 0; ) {
             collectIfDue();
             work += visit(frontier.next());
         }
@@ -240,7 +242,7 @@ final class ClockSetShards implements Shards {
                 if (marking == NONE) {
                     return endOfData();
                 }
-                BatchWriter batch = new BatchWriter(graph, markings);
+                BatchWriter batch = new BatchWriter(graph, markings, portions.batchBytes());
                 for (; marking != NONE && !batch.full(); marking = markings.next(marking)) {
                     if (!holdsNothing(marking)) {
                         batch.add(marking);

@@ -3,6 +3,7 @@ package org.reachline.shard.timed;
 import java.util.List;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Division;
+import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
@@ -16,8 +17,14 @@ public final class ClockSetSpace implements StateSpace {
     private static final int PENDING_MARKINGS_PER_OWNER = Integer.getInteger("perOwner", 16);
 
     private final MarkingKeys keys;
+    private final Portions portions;
 
     public ClockSetSpace(Task task) {
+        this(task, Portions.DEFAULT);
+    }
+
+    public ClockSetSpace(Task task, Portions portions) {
+        this.portions = portions;
         keys = new MarkingKeys(new Nets(task));
     }
 
@@ -28,7 +35,7 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
-        return new ClockSetShards(keys, memory);
+        return new ClockSetShards(keys, memory, portions);
     }
 
     @Override

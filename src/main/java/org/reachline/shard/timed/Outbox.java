@@ -11,16 +11,18 @@ import org.reachline.symbolic.SetGraph;
 /** The markings whose states are to leave for other owners. One thread uses it at a time. */
 final class Outbox {
     private static final int LARGE_MARKINGS = 1 << 15;
-    private static final int MOST_BYTES_PER_DRAIN = 4 * BatchWriter.FULL_BYTES;
+    private static final int BATCHES_PER_DRAIN = 4;
 
     private final SetGraph graph;
     private final MarkingStore markings;
+    private final int batchBytes;
     private final IntConsumer afterLeaving;
     private final List<IntArrayList> byOwner = new ArrayList<>();
     private int size;
     private int nextOwner;
 
-    Outbox(SetGraph graph, MarkingStore markings, IntConsumer afterLeaving) {
+    Outbox(SetGraph graph, MarkingStore markings, int batchBytes, IntConsumer afterLeaving) {
+        this.batchBytes = batchBytes;
         this.graph = graph;
         this.markings = markings;
         this.afterLeaving = afterLeaving;
@@ -51,11 +53,11 @@ final class Outbox {
     /** Writes at most one batch for each owner. They take turns if not all fit. */
     void drain(Shards.Outlet outlet) {
         long bytes = 0;
-        for (int turn = 0; turn < byOwner.size() && bytes < MOST_BYTES_PER_DRAIN; turn++) {
+        for (int turn = 0; turn < byOwner.size() && bytes < (long) BATCHES_PER_DRAIN * batchBytes; turn++) {
             nextOwner = (nextOwner + 1) % byOwner.size();
             IntArrayList leaving = byOwner.get(nextOwner);
             if (!leaving.isEmpty()) {
-                BatchWriter writer = new BatchWriter(graph, markings);
+                BatchWriter writer = new BatchWriter(graph, markings, batchBytes);
                 int count = 0;
                 for (; count < leaving.size() && !writer.full(); count++) {
                     writer.add(leaving.getInt(count));

@@ -1,0 +1,101 @@
+package org.reachline.explore.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.Sweep;
+import org.reachline.transport.Peer;
+
+/**
+ * A node's view of the simulated disks. Each operation takes effect after a delay, unless the node has crashed by then.
+ */
+final class SimulatedFiles implements RunFiles {
+    private static final int DISK_MILLIS = 30;
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Simulation world;
+    private final SimulatedNode node;
+
+    SimulatedFiles(Simulation world, SimulatedNode node) {
+        this.world = world;
+        this.node = node;
+    }
+
+    private <T> CompletableFuture<T> delayed(Supplier<T> operation) {
+        return CompletableFuture.supplyAsync(
+                operation,
+                action -> node.later(world.timeline.delayNanos(DISK_MILLIS), () -> {
+                    if (!node.crashed()) {
+                        action.run();
+                    }
+                }));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(String name, byte[] bytes) {
+        world.catalog.writing(name, bytes);
+        return delayed(() -> {
+            node.disk.write(name, bytes);
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
+        return delayed(() -> node.disk.sync(name))
+                .thenCompose(bytes -> delayed(() -> {
+                    for (Peer candidate : candidates) {
+                        if (world.node(candidate).answers() && !world.dropsMessage()) {
+                            SimulatedDisk disk = world.node(candidate).disk;
+                            disk.write(name, bytes);
+                            disk.sync(name);
+                            return List.of(node.self(), candidate);
+                        }
+                    }
+                    checkState(candidates.isEmpty(), "no node took a copy");
+                    return List.of(node.self());
+                }));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> read(String name, Peer holder) {
+        if (!holder.equals(node.self()) && (!world.node(holder).answers() || world.dropsMessage())) {
+            CompletableFuture<Optional<byte[]>> unanswered = new CompletableFuture<>();
+            long nanos = world.random.nextBoolean() ? TIMEOUT_NANOS : world.timeline.delayNanos(DISK_MILLIS);
+            node.later(nanos, () -> unanswered.completeExceptionally(new IOException("no answer")));
+            return unanswered;
+        }
+        return delayed(() -> world.node(holder).disk.find(name));
+    }
+
+    @Override
+    public void sweep(Peer holder, Sweep sweep) {
+        remove(holder, sweep::removes);
+    }
+
+    @Override
+    public void delete(String name, List<Peer> holders) {
+        holders.forEach(holder -> remove(holder, name::equals));
+    }
+
+    /** Some of these arrive very late. */
+    private void remove(Peer holder, Predicate<String> garbage) {
+        if (!node.crashed()) {
+            world.node(holder)
+                    .later(world.timeline.delayNanos(world.random.nextInt(40) == 0 ? 4000 : DISK_MILLIS), () -> {
+                        SimulatedDisk disk = world.node(holder).disk;
+                        disk.names().stream().filter(garbage).forEach(name -> {
+                            world.catalog.deleting(name, holder);
+                            disk.delete(name);
+                        });
+                    });
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package org.reachline.explore.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.group.Limits;
+import org.reachline.shard.StateSpace;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.transport.Peer;
+
+/**
+ * Explores one task on simulated nodes while faults strike, with a careless scheduler that resizes groups at random and
+ * starts new attempts without ending the old ones. Everything follows from the seed. It records every answer that any
+ * attempt gives, and every breach of the protocol's own rules.
+ */
+final class Simulation {
+    private static final String RUN = "run";
+
+    final SplittableRandom random;
+    final Timeline timeline;
+    final StateSpace space;
+    final Limits limits;
+    final List<Peer> peers;
+    final SimulatedCatalog catalog = new SimulatedCatalog(this);
+    final Coverage coverage = new Coverage(this);
+    final List<Outcome> answers = new ArrayList<>();
+    final List<String> breaches = new ArrayList<>();
+    private final Map<Peer, SimulatedNode> nodes = new HashMap<>();
+    private final List<SimulatedNode> lives = new ArrayList<>();
+    private final double dropChance;
+    private final boolean uneven;
+    private final int calmMillis;
+    private int faultsLeft;
+    private int resizesLeft;
+    private long attempt;
+    private Exploration current;
+    private Peer leader;
+
+    /** The attempts before this one may have met a fault. */
+    private long firstUndisturbed;
+
+    Simulation(long seed, Task task, int nodeCount) {
+        random = new SplittableRandom(seed);
+        timeline = new Timeline(random);
+        uneven = random.nextBoolean();
+        space = SmallSpace.of(task, random);
+        limits = new Limits(
+                8 << random.nextInt(8), 2 << random.nextInt(4), timeline.delayNanos(100), timeline.delayNanos(1000));
+        int machines = 1 + random.nextInt(nodeCount);
+        peers = IntStream.range(0, nodeCount)
+                .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))
+                .toList();
+        peers.forEach(peer -> boot(peer, new SimulatedDisk()));
+        faultsLeft = random.nextInt(10);
+        resizesLeft = random.nextInt(12);
+        calmMillis = 500 << random.nextInt(4);
+        dropChance = random.nextInt(3) * 0.002;
+    }
+
+    /** Runs until an answer has come and all attempts have died down. */
+    void run() {
+        startAttempt();
+        scheduleFault();
+        scheduleResize();
+        timeline.runUntil(() -> !answers.isEmpty() || !breaches.isEmpty(), Duration.ofHours(1));
+        faultsLeft = 0;
+        timeline.runUntil(() -> false, Duration.ofSeconds(2));
+        nodes.values().forEach(node -> node.host.abortAll());
+        timeline.runUntil(() -> false, Duration.ofMinutes(5));
+        if (lives.stream().anyMatch(node -> node.memory().usedBytes() != 0)) {
+            breaches.add("memory was not freed");
+        }
+    }
+
+    SimulatedNode node(Peer peer) {
+        return nodes.get(peer);
+    }
+
+    boolean dropsMessage() {
+        boolean drops = faultsLeft > 0 && random.nextDouble() < dropChance;
+        if (drops) {
+            spendFault();
+        }
+        return drops;
+    }
+
+    private void spendFault() {
+        faultsLeft--;
+        firstUndisturbed = attempt + 1;
+    }
+
+    private void boot(Peer peer, SimulatedDisk disk) {
+        lives.add(new SimulatedNode(this, peer, disk, uneven ? 5_000L << (4 * random.nextInt(3)) : 0));
+        nodes.put(peer, lives.getLast());
+    }
+
+    private long calmNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(random.nextInt(calmMillis));
+    }
+
+    private void scheduleFault() {
+        timeline.after(calmNanos(), () -> {
+            if (faultsLeft > 0) {
+                spendFault();
+                strike(node(peers.get(random.nextInt(peers.size()))));
+                scheduleFault();
+            }
+        });
+    }
+
+    private void scheduleResize() {
+        timeline.after(calmNanos(), () -> {
+            if (resizesLeft-- > 0) {
+                current.resize(drawGroup());
+                scheduleResize();
+            }
+        });
+    }
+
+    private void strike(SimulatedNode victim) {
+        switch (random.nextInt(7)) {
+            case 0 -> victim.pause(timeline.delayNanos(90_000));
+            case 1 -> restart(victim);
+            case 2 -> {
+                victim.disk.wipe();
+                restart(victim);
+            }
+            case 3 -> peers.forEach(peer -> restart(node(peer)));
+            case 4 ->
+                peers.forEach(peer ->
+                        IntStream.range(0, 5).forEach(_ -> node(peer).disk.damageOne(random)));
+            case 5 -> current.suspend();
+            default -> startAttempt();
+        }
+    }
+
+    private void restart(SimulatedNode victim) {
+        victim.crash();
+        boot(victim.self(), victim.disk);
+    }
+
+    /** The leader is first, and may have no threads. */
+    private List<Assignment.Member> drawGroup() {
+        List<Peer> others = new ArrayList<>(peers);
+        others.remove(leader);
+        Collections.shuffle(others, random);
+        int count =
+                Math.max(0, random.nextBoolean() ? others.size() - random.nextInt(3) : random.nextInt(peers.size()));
+        List<Assignment.Member> group = new ArrayList<>();
+        group.add(new Assignment.Member(leader, random.nextInt(count == 0 ? 1 : 0, 3)));
+        others.subList(0, count).forEach(peer -> group.add(new Assignment.Member(peer, 1 + random.nextInt(2))));
+        coverage.note(Coverage.Feature.LED_WITHOUT_THREADS, group.getFirst().threads() == 0);
+        return group;
+    }
+
+    private void startAttempt() {
+        if (!answers.isEmpty()) {
+            return;
+        }
+        leader = peers.get(random.nextInt(peers.size()));
+        List<Assignment.Member> members = drawGroup();
+        List<Peer> spares = new ArrayList<>(peers);
+        members.forEach(member -> spares.remove(member.peer()));
+        CheckOptions options = new CheckOptions(
+                false,
+                CheckOptions.Method.EXPLORE,
+                random.nextInt(3) == 0 ? members.size() : 0,
+                Long.MAX_VALUE,
+                false,
+                random.nextInt(400));
+        long number = ++attempt;
+        SimulatedNode leading = node(leader);
+        boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
+        current = leading.host.start(
+                new Assignment(RUN, number, new byte[0], options, members, spares), catalog.open(number));
+        var _ = current.outcome().whenComplete((outcome, error) -> {
+            if (error == null) {
+                answers.add(outcome);
+                coverage.note(Coverage.Feature.RESUMED, outcome.work().resumedStates() > 0);
+            } else if (!leading.crashed() && !(error.getCause() instanceof InterruptedAttemptException)) {
+                breaches.add(error.toString());
+            } else if (number == attempt && number >= firstUndisturbed && !paused) {
+                breaches.add("an attempt ended though nothing failed: " + error);
+            } else if (number == attempt) {
+                timeline.after(timeline.delayNanos(1000), this::startAttempt);
+            }
+        });
+    }
+}

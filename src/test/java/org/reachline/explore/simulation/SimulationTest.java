@@ -1,0 +1,95 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.task.Task;
+import org.reachline.testing.DenseModels;
+import org.reachline.testing.Outcomes;
+import org.reachline.testing.RandomModels;
+import org.slf4j.LoggerFactory;
+
+/** {@code -Dsimulation.first=SEED -Dsimulation.seeds=N} replays a failure, or tries more seeds. */
+class SimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
+    private static final int MANY_NODES = 72;
+
+    /** In how many of a hundred runs each feature must be reached, which is about half of what is seen. */
+    private static final Map<Coverage.Feature, Integer> LEAST_PERCENT = Map.of(
+            Coverage.Feature.RESUMED,
+            12,
+            Coverage.Feature.GREW,
+            17,
+            Coverage.Feature.SHRANK,
+            13,
+            Coverage.Feature.REBALANCED,
+            12,
+            Coverage.Feature.CHANGED_FUNCTION,
+            12,
+            Coverage.Feature.USED_GRID,
+            9,
+            Coverage.Feature.WITHHELD_CREDIT,
+            9,
+            Coverage.Feature.LOST_A_FILE,
+            1,
+            Coverage.Feature.LED_WITHOUT_THREADS,
+            30);
+
+    @Test
+    void everyAnswerIsRightWhateverFails() {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .mapToObj(seed -> failureOf(seed, reached))
+                .flatMap(Optional::stream)
+                .toList();
+        LoggerFactory.getLogger(SimulationTest.class).info("Of {} runs: {}", SEEDS, reached);
+        assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
+        if (SEEDS >= 100) {
+            LEAST_PERCENT.forEach((feature, percent) ->
+                    assertThat(reached.count(feature)).as("%s", feature).isGreaterThanOrEqualTo(percent * SEEDS / 100));
+        }
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 1; seed <= 5; seed++) {
+            Simulation first = simulate(seed);
+            Simulation second = simulate(seed);
+            assertThat(second.timeline.added()).isEqualTo(first.timeline.added());
+            assertThat(second.answers).isEqualTo(first.answers);
+        }
+    }
+
+    private static Simulation simulate(long seed) {
+        Task task = switch ((int) (seed % 5)) {
+            case 0 -> DenseModels.sample(seed).task();
+            case 1, 2 -> RandomModels.task(seed);
+            default -> SmallLines.task(seed);
+        };
+        Simulation simulation = new Simulation(seed, task, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6));
+        simulation.run();
+        return simulation;
+    }
+
+    private static Optional<String> failureOf(long seed, Multiset<Coverage.Feature> reached) {
+        try {
+            Simulation simulation = simulate(seed);
+            assertThat(simulation.breaches).as("breaches").isEmpty();
+            assertThat(simulation.answers).as("answers").isNotEmpty();
+            simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.space.task(), answer));
+            reached.addAll(simulation.coverage.reached);
+            return Optional.empty();
+        } catch (AssertionError | RuntimeException e) {
+            return Optional.of("seed " + seed + ": " + Ascii.truncate(e.toString(), 400, "..."));
+        }
+    }
+}

@@ -146,7 +146,7 @@ public final class WitnessSearch implements AutoCloseable {
         markings.offer(marking, layout, set);
         lastArrivals.set(markings.tag(marking), log.arrive(parent, lastArrivals.getInt(markings.tag(marking))));
         if (wasIdle) {
-            order.add(marking, target);
+            order.add(marking, target, key);
         }
     }
 

@@ -101,7 +101,7 @@ final class StateQueue implements AutoCloseable {
 
     /** Returns the states as batches, which are made as they are asked for. */
     Iterator<byte[]> batches(BatchCodec codec) {
-        return Iterators.transform(blocks.iterator(), block -> {
+        return Iterators.transform(Iterators.filter(blocks.iterator(), block -> block.from < block.to), block -> {
             byte[] batch = codec.blank(BatchKind.PENDING, block.to - block.from);
             copy(block, block.from, block.to - block.from, batch, BatchCodec.HEADER_BYTES);
             return batch;

@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.explore.Exploration;
+import org.reachline.graph.OutgrownException;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.shard.StateSpace;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomModels;
 
@@ -74,6 +81,34 @@ class LocalExplorerTest {
             Outcome outcome = second.start(task, OPTIONS, 3).outcome().join();
             Grids.assertExplored(outcome, 6, 14);
             assertThat(outcome.work().resumedStates()).isPositive();
+        }
+    }
+
+    /** The walks that guess the widths are short, and the last counter fills only after thousands of steps. */
+    @Test
+    void anOutgrownEncodingStillGivesTheCounts() {
+        Task late = Task.of(Models.parse("""
+                module Late {
+                  place left = 300000, done, spare = 1, full
+                  transition count : left -> done
+                  transition fill : 300000 * done + spare -> 1000 * full
+                  transition never : 2000 * full -> 3000 * full
+                  transition empty : full ->
+                }
+                configuration C { instance late : Late }"""));
+        byte[] task = CanonicalTask.of(late).bytes();
+        StateSpace space = Grids.TASKS.open(task);
+        try (Shards shards = space.newShards(space.chooseEncoding(), memory, 0);
+                LocalExplorer explorer = explorer(memory)) {
+            shards.assign(ShardMap.even(new byte[0], 1), 0);
+            shards.addEntries();
+            assertThatThrownBy(() -> Stream.generate(shards::expand).allMatch(any -> any))
+                    .isInstanceOf(OutgrownException.class);
+            Outcome outcome = explorer.start(task, Grids.options(2, Long.MAX_VALUE, 0), 2)
+                    .outcome()
+                    .join();
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(301_002);
+            assertThat(outcome.shares().getFirst().edges()).isEqualTo(301_001);
         }
     }
 

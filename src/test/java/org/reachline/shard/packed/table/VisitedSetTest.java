@@ -10,7 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +57,36 @@ class VisitedSetTest {
             assertThat(visited.size()).isEqualTo(seen.size());
         }
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17,0", "24,4", "33,7", "57,7", "64,0", "60,5", "121,7", "300,9"})
+    void siftingRemovesJustTheNamedStatesWhileOthersArrive(int stateBits, int hintBits) {
+        Shape shape = new Shape(stateBits, hintBits);
+        SplittableRandom random = new SplittableRandom(stateBits);
+        Predicate<BitSet> leaves = state -> state.hashCode() % 3 != 0;
+        Supplier<BitSet> anyState = () -> {
+            BitSet state = new BitSet();
+            random.ints(stateBits, hintBits, hintBits + stateBits).forEach(state::flip);
+            state.set(hintBits, random.nextBoolean());
+            return state;
+        };
+        try (VisitedSet visited = new VisitedSet(shape, new MemoryPool(1 << 28), stateBits)) {
+            Predicate<BitSet> add = state -> visited.keepNew(Arrays.copyOf(state.toLongArray(), shape.words()), 1) == 1;
+            Set<BitSet> all = Stream.generate(anyState).limit(20_000).collect(Collectors.toCollection(HashSet::new));
+            assertThat(all).allMatch(add);
+            Set<BitSet> removed = new HashSet<>();
+            for (visited.startSifting(); visited.sifting(); ) {
+                visited.sift(200, words -> leaves.test(BitSet.valueOf(words)) && removed.add(BitSet.valueOf(words)));
+                Stream.generate(anyState).limit(600).filter(leaves.negate()).forEach(state -> {
+                    assertThat(add.test(state)).isEqualTo(all.add(state));
+                });
+            }
+            assertThat(removed.equals(all.stream().filter(leaves).collect(Collectors.toSet())))
+                    .isTrue();
+            assertThat(visited.size()).isEqualTo(all.size() - removed.size());
+            assertThat(all).allMatch(state -> add.test(state) == leaves.test(state));
+        }
     }
 
     @Test

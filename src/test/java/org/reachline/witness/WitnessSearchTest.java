@@ -1,0 +1,63 @@
+package org.reachline.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.shard.Sighting;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.testing.Models;
+
+class WitnessSearchTest {
+    @Test
+    void aDeadlockAmongManyRivalsNeedsLittleMemory() {
+        Task task = net(repeated(200, "place waitN = 1, doneN  transition goN : waitN -> doneN"), "");
+        assertThat(find(task, Goal.Kind.DEADLOCK, name -> name.contains("done")).moves())
+                .hasSize(200);
+    }
+
+    /** Each step of the detour leads further from the goal than any of a million markings that lead nowhere. */
+    @Test
+    void aDetourIsFoundBesideAPlateau() {
+        String idlers = repeated(
+                20, "place restN = 1, awayN  transition outN : restN -> awayN  transition backN : awayN -> restN");
+        String steps = IntStream.range(0, 30)
+                .mapToObj(index -> "place p%1$d transition t%1$d : p%1$d -> p%2$d".formatted(index, index + 1))
+                .collect(Collectors.joining("\n"));
+        Task task = net(idlers + steps + """
+                 place start = 1, p30, load, goal
+                transition begin : start -> p0 + 30 * load
+                transition end : p30 + 30 * load -> goal""", "invariant never : n.goal == 0");
+        Witness witness = find(task, Goal.Kind.INVARIANT, name -> name.contains("rest") || name.contains("goal"));
+        assertThat(witness.moves()).hasSizeBetween(32, 64);
+    }
+
+    private static Witness find(Task task, Goal.Kind kind, Predicate<String> marked) {
+        int[] marking = task.model().configurations().getFirst().places().stream()
+                .mapToInt(place -> marked.test(place.name()) ? 1 : 0)
+                .toArray();
+        List<Sighting> sightings = List.of(new Sighting(new Goal(kind, 0, 0), marking));
+        try (WitnessSearch search = new WitnessSearch(task, sightings, new MemoryPool(64 << 20))) {
+            while (!search.finished()) {
+                search.advance();
+            }
+            return search.found().getFirst();
+        }
+    }
+
+    private static String repeated(int count, String text) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> text.replace("N", Integer.toString(index)) + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private static Task net(String body, String invariants) {
+        return Task.of(Models.parse("module M { " + body + " } configuration C { instance n : M " + invariants + " }"));
+    }
+}

@@ -54,16 +54,16 @@ enum Extension {
 
     private final String noun;
     private final String advice;
-    private final Predicate<String> words;
+    private final Pattern words;
 
     Extension(String noun, String advice, String words) {
         this.noun = noun;
         this.advice = advice;
-        this.words = Pattern.compile(words).asMatchPredicate();
+        this.words = Pattern.compile(words);
     }
 
     boolean isNamedBy(String key) {
-        return words.test(key);
+        return words.matcher(key).matches();
     }
 
     /** Returns those of the settings that put this extension to use. */
@@ -88,7 +88,7 @@ enum Extension {
     }
 
     private boolean isUsedBy(Setting setting) {
-        boolean named = words.test(setting.key());
+        boolean named = isNamedBy(setting.key());
         boolean used = switch (this) {
             // WoPeD's time is the mean of a random service time, and so a rate.
             case DELAY -> named && !setting.tool().equals("WoPeD");
@@ -97,7 +97,7 @@ enum Extension {
             case MARKING, WEIGHT -> named && !setting.value().equals("true");
             default -> named;
         };
-        boolean isKind = NAMES_A_KIND.test(setting.key()) && words.test(Setting.key(setting.value()));
+        boolean isKind = NAMES_A_KIND.test(setting.key()) && isNamedBy(Setting.key(setting.value()));
         return (used || isKind) && !SAYS_NO.test(setting.value());
     }
 

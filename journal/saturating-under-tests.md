@@ -28,7 +28,7 @@ also feeds the nested saturation of time, which now has all the steps that it ne
 | Mixed-model lanes, 1e8 | 190 | **299** |
 
 The lanes lose, probably because each kind of part at the head of a lane gives another scope, so that fewer results are shared. On 116
-contest nets with 5 s each, 58 were answered before and 59 after. Other seeds of the night gain as much: see the last table.
+contest nets with 5 s each, 58 were answered before and 59 after. The last table has other seeds of the night.
 
 A target's scope is looked up only once the target is known to be reached, since that asks for its moves. It costs up to a sixth more work.
 
@@ -63,3 +63,22 @@ megabytes still takes up to 0.4 s, and loading classes into a cold JVM without t
 
 ## Whole checks
 
+Processor seconds of `check --method compose --threads 1` with an empty store, a 1.5 GB heap and a cold JVM on one core, counterexamples
+included. They hold all changes here and in [the counterexample search](composed-counterexamples.md). These are single runs, and a model of
+one state took 1.2 s. Seeds 6 and 10 of the night, and the largest safety line, were not used to choose anything.
+
+| Model | States | `db93b1b` | Now |
+|---|---|---|---|
+| Seed 3, safety line | 2.1e8 | 6.3 | 5.6 |
+| The same, two edited revisions | 1.1e9; 7.7e8 | 9.9; 10.3 | 5.2; 7.2 |
+| Seed 6; seed 10, safety lines | 1.8e8; 2.3e8 | 4.9; 6.3 | 4.9; 4.1 |
+| Safety line of size 9 | 4.0e9 | 16.7 | 5.8 |
+| Seed 3, edited rotary table, seven runs | 3.5e11 | 3.3 to 4.7 | 2.9 to 4.3 |
+| Seed 3, PLC line | 5.4e6 | 11.7 | 2.9 |
+| Seed 3, transfer line in three modes | 5.7e7 | out of memory | 6.4 |
+| Transfer; changeover; supervisor | 7.9e7; 7.9e7; 1.1e7 | out of memory | 5.9; 8.4; 13.1 |
+| Mixed-model lanes | 9.9e7 | 7.9 | 8.8 |
+| 100 philosophers | 5.2e47 | over 58 | 2.9 |
+
+The short ones are mostly the JVM's own work: in a warm one the rotary table takes 0.8 s, and the first safety line 1.2 s. Still out of reach
+are the night's largest transfer line (1.3e9, out of memory) and a PLC line of 1e8 states (over 60 s).

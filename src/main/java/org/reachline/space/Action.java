@@ -30,7 +30,7 @@ public record Action(Kind kind, List<Integer> fired, List<Literal> needs, List<L
     /** The hash that lists have by themselves is the same for very many sets of small numbers. */
     @Override
     public int hashCode() {
-        int hash = Objects.hash(kind.ordinal(), needs, unless);
+        int hash = Objects.hash(kind, needs, unless);
         for (int transition : fired) {
             hash = (hash + transition) * 0x9E3779B9;
         }

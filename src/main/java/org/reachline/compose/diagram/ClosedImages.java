@@ -15,10 +15,11 @@ final class ClosedImages {
 
     /** Takes a set that is closed under one scope, and closes its image under another without building the image alone. */
     int image(int set, Relation relation, Scope from, Scope to) {
-        if (relation == Relation.IDENTITY || set == Forest.EMPTY) {
-            return close(set, from, to);
+        boolean identity = relation == Relation.IDENTITY;
+        if (set <= Forest.UNIT || (identity && from == to)) {
+            return set;
         }
-        int operation = relation.operations + Relation.IMAGE;
+        int operation = identity ? closing : relation.operations + Relation.IMAGE;
         int known = forest.cache.get(operation, set, to.number);
         if (known != ResultCache.MISSING) {
             return known;
@@ -28,30 +29,15 @@ final class ClosedImages {
         NodeBuilder result = forest.open();
         for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
             int value = nodes.value(edge);
+            if (identity) {
+                add(result, value, image(nodes.child(edge), relation, from.below(value), to.below(value)), to);
+                continue;
+            }
             for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
                 add(result, arc.target, follow(arc, nodes.child(edge), from.below(value), to), to);
             }
         }
         return forest.cache.put(operation, set, to.number, finish(result, to));
-    }
-
-    /** Takes a set that is closed under one scope, and closes it under another. */
-    int close(int set, Scope from, Scope to) {
-        if (from == to || set <= Forest.UNIT) {
-            return set;
-        }
-        int known = forest.cache.get(closing, set, to.number);
-        if (known != ResultCache.MISSING) {
-            return known;
-        }
-        Nodes nodes = forest.nodes;
-        forest.meter.spend(nodes.width(set));
-        NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            int value = nodes.value(edge);
-            add(result, value, close(nodes.child(edge), from.below(value), to.below(value)), to);
-        }
-        return forest.cache.put(closing, set, to.number, finish(result, to));
     }
 
     /**

@@ -32,7 +32,7 @@ public final class Saturation {
 
     /** Returns all that can be reached from a set. */
     public int close(int set) {
-        return closed.close(set, Scope.NONE, scope);
+        return closed.image(set, Relation.IDENTITY, Scope.NONE, scope);
     }
 
     /** Returns the vectors of a set that none of the relations pairs with anything. */

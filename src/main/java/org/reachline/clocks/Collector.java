@@ -14,7 +14,7 @@ import org.reachline.task.MemoryAccount;
  */
 final class Collector {
     private static final int FIRST_NURSERY_WORDS = 1 << 12;
-    private static final int MOST_NURSERY_WORDS = Integer.getInteger("nursery", 1 << 19);
+    private static final int MOST_NURSERY_WORDS = 1 << 19;
     private static final int LEAST_WORDS_FOR_MAJOR = 1 << 20;
     private static final int GROWTH_BEFORE_MAJOR = 3;
 

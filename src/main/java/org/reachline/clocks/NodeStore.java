@@ -31,7 +31,7 @@ final class NodeStore {
     static final int FIRST_ADDRESS = SECOND_OPERAND + HEADER_WORDS + 2;
 
     private static final int FIRST_RECENT_BITS = 9;
-    private static final int MOST_RECENT_BITS = Integer.getInteger("recent", 15);
+    private static final int MOST_RECENT_BITS = 14;
 
     private final MemoryAccount memory;
     private long[] recent;
@@ -74,7 +74,7 @@ final class NodeStore {
     }
 
     void setMark(int address, int mark) {
-        words[address] = words[address] & -1L << Integer.SIZE | mark;
+        words[address] = (words[address] & -1L << Integer.SIZE) | mark;
     }
 
     /** Pops the entries from {@code base} on, and returns the set that has them. */
@@ -115,7 +115,7 @@ final class NodeStore {
             return set;
         }
         if (set >= LEAF) {
-            return Sets.high(set) - Sets.low(set) + 1;
+            return Sets.high(set) - Sets.low(set) + 1L;
         }
         long size = words[set + 1];
         return size != 0 ? size : measure(set);
@@ -161,7 +161,7 @@ final class NodeStore {
         for (int index = from; index < from + length; index++) {
             hash = (Long.rotateLeft(hash, 21) + entries[index]) * 0x9E3779B97F4A7C15L;
         }
-        return (hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L >>> Integer.SIZE | 1L << 31;
+        return ((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE | 1L << 31;
     }
 
     static boolean has(long[] nodes, int address, long[] entries, int from, int length) {

@@ -9,7 +9,7 @@ import org.reachline.task.MemoryAccount;
  */
 final class OperationCache {
     private static final int FIRST_BITS = 9;
-    private static final int MOST_BITS = Integer.getInteger("cache", 15);
+    private static final int MOST_BITS = 14;
 
     private final MemoryAccount memory;
     private long[] keysAndValues;
@@ -27,7 +27,7 @@ final class OperationCache {
 
     /** A slot is valid until the cache is cleared. */
     int slot(long key) {
-        return (int) (key * 0x9E3779B97F4A7C15L >>> -bits) << 1;
+        return (int) ((key * 0x9E3779B97F4A7C15L) >>> -bits) << 1;
     }
 
     boolean holds(int slot, long key) {

@@ -49,7 +49,7 @@ public final class SetWriter implements AutoCloseable {
         long from = 0;
         for (int index = address + HEADER_WORDS; index < limit; index++) {
             long entry = store.words[index];
-            out.write(end(entry) - from << 1 | (child(entry) == EMPTY ? 1 : 0));
+            out.write((end(entry) - from) << 1 | (child(entry) == EMPTY ? 1 : 0));
             if (child(entry) != EMPTY) {
                 write(child(entry));
             }

@@ -103,7 +103,7 @@ public final class MarkingKeys {
         if (tokens > Integer.MAX_VALUE) {
             throw nets.get(words[0]).overflow(order.places(words[0])[position]);
         }
-        words[word] = words[word] & ~(1 << position) | (tokens > 0 ? 1 : 0) << position;
+        words[word] = (words[word] & ~(1 << position)) | (tokens > 0 ? 1 : 0) << position;
         if (listed && tokens > 1) {
             words[index + 1] = (int) tokens;
         } else if (listed) {

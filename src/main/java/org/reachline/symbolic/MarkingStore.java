@@ -168,7 +168,7 @@ public final class MarkingStore {
         }
         Layouts.Conversion theirs = layouts.join(layout, own == NONE ? layout : layouts.get(own));
         if (theirs.joined().id != own) {
-            markings.set(marking, LAYOUT, markings.get(marking, LAYOUT) & LISTED | theirs.joined().id);
+            markings.set(marking, LAYOUT, (markings.get(marking, LAYOUT) & LISTED) | theirs.joined().id);
             markings.set(marking, MOVES, NONE);
             if (own != NONE) {
                 Layouts.Conversion ours = layouts.join(layouts.get(own), theirs.joined());

@@ -50,12 +50,10 @@ public final class PlaceOrder {
         for (int index = 0; index < nets.size(); index++) {
             int configuration = index;
             Net net = nets.get(configuration);
-            int sign = Integer.getInteger("sign", 1);
             placesInOrder[configuration] = IntStream.range(0, net.placeCount())
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
-                            .thenComparingInt(
-                                    place -> sign * instanceRanks[instanceOfClass[classOf(configuration, place)]])
+                            .thenComparingInt(place -> instanceRanks[instanceOfClass[classOf(configuration, place)]])
                             .thenComparingInt(place -> classOf(configuration, place)))
                     .mapToInt(Integer::intValue)
                     .toArray();

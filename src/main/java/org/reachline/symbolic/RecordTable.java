@@ -71,7 +71,7 @@ public final class RecordTable {
         for (int index = 0; index < length; index++) {
             hash = (Long.rotateLeft(hash, 23) + words[index]) * 0x9E3779B97F4A7C15L;
         }
-        hash = (hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L >>> Integer.SIZE;
+        hash = ((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE;
         int mask = slots.length - 1;
         int slot = (int) hash & mask;
         for (long content; (content = slots[slot]) != 0; slot = slot + 1 & mask) {
@@ -92,7 +92,7 @@ public final class RecordTable {
         int page = id >>> PAGE_BITS;
         int offset = id == NONE ? 1 : (id & PAGE_INTS - 1) + fields + 1 + keyLength(id);
         if (page < lastPage && pages[page][offset + fields] < 0) {
-            return page + 1 << PAGE_BITS;
+            return (page + 1) << PAGE_BITS;
         }
         return page == lastPage && offset == used ? NONE : page << PAGE_BITS | offset;
     }

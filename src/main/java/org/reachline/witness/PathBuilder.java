@@ -90,7 +90,7 @@ final class PathBuilder {
     private boolean leadsTo(int set, State target) {
         reached = false;
         graph.expand(key, moves, set, (successorKey, layout, successors) -> {
-            reached = reached || successorKey.equals(wantedKey) && graph.contains(layout, successors, target);
+            reached = reached || (successorKey.equals(wantedKey) && graph.contains(layout, successors, target));
         });
         return reached;
     }

@@ -6,6 +6,7 @@ import static org.reachline.symbolic.RecordTable.NONE;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.shard.Sighting;
@@ -75,7 +76,7 @@ final class SearchOrder {
     int next(Sighting goal) {
         turns++;
         if (Math.max(turns, markings.size()) > EFFORT_BEFORE_GUIDANCE
-                && guide != goal
+                && !goal.equals(guide)
                 && (guide == null || turns - guidedSince > markings.size() / 16)) {
             guideTo(goal);
         }
@@ -114,12 +115,12 @@ final class SearchOrder {
         }
     }
 
-    private static void enqueue(TreeMap<Integer, IntArrayFIFOQueue> queues, int rank, int marking) {
+    private static void enqueue(NavigableMap<Integer, IntArrayFIFOQueue> queues, int rank, int marking) {
         queues.computeIfAbsent(rank, _ -> new IntArrayFIFOQueue()).enqueue(marking);
     }
 
     /** Passes over the markings that another order has taken meanwhile. */
-    private int dequeue(TreeMap<Integer, IntArrayFIFOQueue> queues) {
+    private int dequeue(NavigableMap<Integer, IntArrayFIFOQueue> queues) {
         for (Map.Entry<Integer, IntArrayFIFOQueue> first; (first = queues.firstEntry()) != null; ) {
             int marking = first.getValue().dequeueInt();
             if (first.getValue().isEmpty()) {

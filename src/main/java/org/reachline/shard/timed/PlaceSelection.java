@@ -89,7 +89,7 @@ final class PlaceSelection {
         columns.values().stream()
                 .filter(column -> current.get(column.placeClass()))
                 .forEach(this::choose);
-        if (weights.length == 0 || !current.isEmpty() && collisions(null) <= wanted / TOLERANCE) {
+        if (weights.length == 0 || (!current.isEmpty() && collisions(null) <= wanted / TOLERANCE)) {
             return new Division(currentFunction, shares());
         }
         double before = current.isEmpty() ? 1 : collisions(null);

@@ -3,11 +3,11 @@ package org.reachline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +17,9 @@ import org.reachline.compose.Compositions;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
+import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Outcomes;
 
@@ -35,12 +37,13 @@ class MethodAgreementTest {
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Compositions compositions = new Compositions(memory);
 
-    @Test
-    void everyMethodAnswersLikeTheInterpreter(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyMethodAnswersLikeTheInterpreter(boolean wholeLanguage, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                     .parallel()
-                    .mapToObj(seed -> disagreement(seed, explorer))
+                    .mapToObj(seed -> disagreement(seed, wholeLanguage, explorer))
                     .flatMap(Optional::stream)
                     .toList();
             assertThat(failures.stream().limit(FAILURES_SHOWN))
@@ -54,15 +57,16 @@ class MethodAgreementTest {
     @ValueSource(longs = {81_508, 117_666, 159_240})
     void soDoTheyOnRareModels(long seed, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
-            assertThat(disagreement(seed, explorer)).isEmpty();
+            assertThat(disagreement(seed, false, explorer)).isEmpty();
         }
     }
 
-    private Optional<String> disagreement(long seed, LocalExplorer explorer) {
-        DenseModels.Sample sample = DenseModels.sample(seed);
+    private Optional<String> disagreement(long seed, boolean wholeLanguage, LocalExplorer explorer) {
+        DenseModels.Sample sample = wholeLanguage ? DenseModels.sampleOfWholeLanguage(seed) : DenseModels.sample(seed);
         CanonicalTask canonical = CanonicalTask.of(sample.task());
         try {
-            Map<String, Outcome> outcomes = compositions.of(CanonicalTask.decode(canonical.bytes()));
+            Map<String, Outcome> outcomes =
+                    composeUnlessDeclined(CanonicalTask.decode(canonical.bytes()), wholeLanguage);
             outcomes.put(
                     "explored",
                     explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
@@ -71,6 +75,17 @@ class MethodAgreementTest {
             return Optional.empty();
         } catch (AssertionError | RuntimeException failure) {
             return Optional.of("seed %d: %s%n%s".formatted(seed, failure, sample.text()));
+        }
+    }
+
+    private Map<String, Outcome> composeUnlessDeclined(Task task, boolean mayDecline) {
+        try {
+            return compositions.of(task);
+        } catch (NoVerdictException failure) {
+            if (mayDecline && failure.getMessage().endsWith("use --method explore")) {
+                return new HashMap<>();
+            }
+            throw failure;
         }
     }
 }

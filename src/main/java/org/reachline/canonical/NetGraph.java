@@ -32,8 +32,8 @@ final class NetGraph {
                 .mapToInt(place -> graph.addVertex(Role.PLACE.hash(place.tokens())))
                 .toArray();
         transitions = configuration.transitions().stream()
-                .mapToInt(transition ->
-                        graph.addVertex(Role.TRANSITION.hash(TaskWriter.needsAllOfSeveral(transition) ? 1 : 0)))
+                .mapToInt(transition -> graph.addVertex(Role.TRANSITION.hash(
+                        transition.anytime() ? 2 : TaskWriter.needsAllOfSeveral(transition) ? 1 : 0)))
                 .toArray();
         for (int index = 0; index < transitions.length; index++) {
             addArcs(transitions[index], configuration.transitions().get(index));

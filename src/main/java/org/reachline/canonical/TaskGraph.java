@@ -31,7 +31,7 @@ final class TaskGraph {
     }
 
     private int addSwitch(Switch change) {
-        int vertex = graph.addVertex(Role.SWITCH.hash());
+        int vertex = graph.addVertex(Role.SWITCH.hash((change.urgent() ? 1 : 0) + (change.deadEnd() ? 2 : 0)));
         NetGraph source = nets.get(change.source());
         graph.addEdge(vertex, source.root(), Role.SOURCE.hash());
         source.addFormula(vertex, change.guard());
@@ -39,7 +39,7 @@ final class TaskGraph {
             NetGraph target = nets.get(change.target());
             graph.addEdge(vertex, target.root(), Role.TARGET.hash());
             for (Switch.KeptPlace kept : change.kept()) {
-                int pair = graph.addVertex(Role.KEPT_PLACE.hash());
+                int pair = graph.addVertex(Role.KEPT_PLACE.hash(kept.keepsClock() ? 1 : 0));
                 graph.addEdge(vertex, pair, Role.PART.hash());
                 graph.addEdge(pair, source.place(kept.source()), Role.SOURCE.hash());
                 graph.addEdge(pair, target.place(kept.target()), Role.TARGET.hash());

@@ -43,11 +43,13 @@ final class TaskReader {
         int version = in.readInt();
         checkArgument(version == TaskWriter.FORMAT_VERSION, "a task of the unknown format %s", version);
         Rules rules = new Rules(TaskWriter.FIRINGS.get(in.readInt()), TaskWriter.TIMINGS.get(in.readInt()));
+        boolean seeksStandstill = in.readFlag();
         List<Integer> entries = readIndexes();
         return new Task(
                 new Model(
                         in.readList(this::readConfiguration), in.readList(this::readSwitch), rules, entries.getFirst()),
-                entries);
+                entries,
+                seeksStandstill);
     }
 
     private Configuration readConfiguration() {
@@ -72,6 +74,7 @@ final class TaskReader {
                         () -> new Transition.Test(readIndexOr(Transition.Test.NO_PLACE), in.readInt(), in.readFlag())),
                 in.readList(this::readIndexes),
                 in.readFlag(),
+                in.readFlag(),
                 Location.NONE);
     }
 
@@ -90,7 +93,10 @@ final class TaskReader {
                 in.readInt(),
                 readIndexOr(Switch.OUTSIDE),
                 readFormula(),
-                in.readList(() -> new Switch.KeptPlace(in.readInt(), in.readInt())),
+                in.readList(() -> new Switch.KeptPlace(in.readInt(), in.readInt(), in.readFlag())),
+                false,
+                in.readFlag(),
+                in.readFlag(),
                 Location.NONE);
     }
 

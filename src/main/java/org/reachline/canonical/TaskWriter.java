@@ -21,7 +21,7 @@ final class TaskWriter {
      * Changes whenever the bytes of a task or their meaning do, and whenever a wrong answer is corrected: results and
      * checkpoints are kept under these bytes.
      */
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     static final int NOT = 0;
     static final int AND = 1;
@@ -42,6 +42,7 @@ final class TaskWriter {
                 .write(FORMAT_VERSION)
                 .write(FIRINGS.indexOf(model.rules().firing()))
                 .write(TIMINGS.indexOf(model.rules().timing()))
+                .write(task.seeksStandstill())
                 .writeList(sorted(task.entries(), order.configurations()))
                 .write(model.configurations().size());
         for (int index : order.configurations().originals()) {
@@ -102,7 +103,8 @@ final class TaskWriter {
                                 .write(test.atLeast()))
                 .writeUnordered(
                         transition.triggers(), (drivers, part) -> part.writeList(sorted(drivers, order.transitions())))
-                .write(needsAllOfSeveral(transition));
+                .write(needsAllOfSeveral(transition))
+                .write(transition.anytime());
     }
 
     private static void writeSwitch(Switch change, TaskOrder order, NumberWriter out) {
@@ -116,7 +118,9 @@ final class TaskWriter {
         out.writeUnordered(
                 change.kept(),
                 (kept, part) -> part.write(sourcePlaces.canonical(kept.source()))
-                        .write(order.nets().get(change.target()).places().canonical(kept.target())));
+                        .write(order.nets().get(change.target()).places().canonical(kept.target()))
+                        .write(kept.keepsClock()));
+        out.write(change.urgent()).write(change.deadEnd());
     }
 
     private static void writeFormula(Formula formula, Permutation places, NumberWriter out) {

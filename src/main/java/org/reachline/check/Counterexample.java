@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.language.text.Allowance;
 
 /**
  * A path from the model's initial state to a state with a fault, in the names of the user's model.
@@ -37,6 +38,11 @@ public record Counterexample(
             @JsonProperty("wait") long delay,
             @Nullable List<String> fire,
             @JsonProperty("switch") @Nullable String switchName) {}
+
+    /** Whether the last state is one from which the line never moves by itself again, though it is no deadlock. */
+    public boolean endsInStandstill() {
+        return kind == Kind.PROPERTY && Allowance.NO_STANDSTILL.word().equals(property);
+    }
 
     /** Orders the shortest first, and those whose traces are left out last. */
     public static Comparator<Counterexample> shortestFirst() {

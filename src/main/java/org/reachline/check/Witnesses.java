@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.Replay;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
@@ -31,6 +32,7 @@ public record Witnesses(Model model, Interpreter interpreter) {
     private boolean meets(State state, Goal goal) {
         return switch (goal.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(state);
+            case STANDSTILL -> new StandstillSearch(model, interpreter).isStandstill(state);
             case INVARIANT ->
                 !model.configurations()
                         .get(goal.configuration())

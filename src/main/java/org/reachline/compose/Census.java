@@ -39,17 +39,14 @@ final class Census {
     }
 
     static Share of(SymbolicTask task, Mode mode, Reachability reachability) {
-        return new Census(task, mode).take(reachability.moments(mode), reachability.entered(mode));
+        return new Census(task, mode).take(reachability.moments(mode), reachability.states(mode));
     }
 
-    private Share take(int moments, int entered) {
+    private Share take(int moments, int states) {
         int stuck = task.stuck(mode, moments);
         boolean switchOnly = task.leaving(mode).stream()
                 .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
-        int states = mode.dynamics().timed()
-                ? forest.union(
-                        entered, task.images.image(moments, mode.dynamics().step()))
-                : moments;
+
         BigInteger count = task.counter.size(states);
         countEdges(states);
         List<Integer> neverFired = IntStream.range(

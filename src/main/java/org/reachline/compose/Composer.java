@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import java.util.List;
+import org.reachline.model.Model;
 import org.reachline.space.SpaceLimitException;
 import org.reachline.space.Spaces;
 import org.reachline.store.Store;
@@ -31,11 +32,22 @@ public final class Composer {
      *     which says nothing about exploring it; or whatever the budget throws
      */
     public Composition compose(Task task, Budget budget) {
+        if (task.model().hasAnytimeOrUrgent() || restartsKeptClocks(task.model())) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "composition does not handle anytime transitions, urgent switches or a keep across arguments; use --method explore");
+        }
         try {
             return new Contest(task, workshop, budget).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());
         }
+    }
+
+    private static boolean restartsKeptClocks(Model model) {
+        return model.switches().stream()
+                .flatMap(change -> change.kept().stream())
+                .anyMatch(kept -> !kept.keepsClock());
     }
 }

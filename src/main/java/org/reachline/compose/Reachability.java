@@ -27,6 +27,15 @@ final class Reachability {
         return moments.get(mode.index()).get();
     }
 
+    /** Returns the moments that are states of the graph, and not only passed while waiting. */
+    int states(Mode mode) {
+        return mode.dynamics().timed()
+                ? forest.union(
+                        entered(mode),
+                        task.images.image(moments(mode), mode.dynamics().step()))
+                : moments(mode);
+    }
+
     /** Returns a number of moments that the task has at least. It may be called from within {@link #run}. */
     BigInteger known() {
         return task.modes.stream()

@@ -31,6 +31,7 @@ final class SymbolicTask {
     final Counter counter;
     final Relations relations;
     final List<Integer> entries;
+    final boolean seeksStandstill;
     final List<Mode> modes = new ArrayList<>();
     final List<Passage> passages = new ArrayList<>();
 
@@ -40,6 +41,7 @@ final class SymbolicTask {
         counter = new Counter(forest);
         relations = new Relations(forest);
         entries = task.entries();
+        seeksStandstill = task.seeksStandstill();
         model = task.model();
         for (LevelLayout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());

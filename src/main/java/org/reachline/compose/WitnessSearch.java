@@ -59,12 +59,22 @@ final class WitnessSearch {
                 // Formulas read no clock, so most are settled on the far smaller set of markings.
                 boolean ruledOut = target.goal().kind() != Goal.Kind.DEADLOCK
                         && target.select().applyAsInt(markings) == Forest.EMPTY;
-                int moments = ruledOut ? Forest.EMPTY : target.select().applyAsInt(reachability.moments(mode));
-                if (moments != Forest.EMPTY) {
-                    targets.add(target);
-                    open.put(target, task.forest.hold(moments));
+                if (!ruledOut) {
+                    addIfReachable(target);
                 }
             }
+        }
+        if (task.seeksStandstill) {
+            Standstills.of(task, reachability).ifPresent(this::addIfReachable);
+        }
+    }
+
+    private void addIfReachable(Target target) {
+        int moments = target.select()
+                .applyAsInt(reachability.moments(task.modes.get(target.goal().configuration())));
+        if (moments != Forest.EMPTY) {
+            targets.add(target);
+            open.put(target, task.forest.hold(moments));
         }
     }
 

@@ -55,13 +55,14 @@ final class BlockMaker {
         Stepper stepper = steppers[state.configuration()];
         State target = new State(
                 state.configuration(), state.marking().clone(), state.clocks().clone());
-        return stepper.visitSteps(state, (wait, transitions, count) -> {
-            stepper.fire(state, wait, transitions, count, target);
-            int[] step = Arrays.copyOf(transitions, count);
-            Arrays.sort(step);
-            add(state, new Move.Fire(wait, Ints.asList(step)), target, block);
-            return true;
-        });
+        return stepper.visitSteps(
+                state, nets.isUrgent(state.configuration(), state.marking()), (wait, transitions, count) -> {
+                    stepper.fire(state, wait, transitions, count, target);
+                    int[] step = Arrays.copyOf(transitions, count);
+                    Arrays.sort(step);
+                    add(state, new Move.Fire(wait, Ints.asList(step)), target, block);
+                    return true;
+                });
     }
 
     private void addSwitches(State state, long horizon, Block block) {

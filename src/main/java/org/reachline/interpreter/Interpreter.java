@@ -2,6 +2,7 @@ package org.reachline.interpreter;
 
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -79,7 +80,7 @@ public final class Interpreter {
 
     /** Returns the target of the edge with this label, if there is one. The other edges are not computed. */
     public Optional<State> follow(State state, Move move) {
-        if (move.delay() < 0 || move.delay() > longestWait(state)) {
+        if (move.delay() < 0 || move.delay() > lastMoment(state)) {
             return Optional.empty();
         }
         return switch (move) {
@@ -114,8 +115,37 @@ public final class Interpreter {
     }
 
     public boolean isDeadlock(State state) {
-        return longestWait(state) == Window.NEVER
-                && switchesFrom.get(state.configuration()).stream().noneMatch(index -> isOpen(state, index));
+        return openSwitches(state).isEmpty()
+                && Arrays.stream(net(state).spontaneous())
+                        .allMatch(transition ->
+                                Window.of(net(state), transition, state).opens() == Window.NEVER);
+    }
+
+    /** Whether an edge from a state fires a transition that falls due. */
+    boolean movesByItself(State state) {
+        Net net = net(state);
+        long opens = Window.NEVER;
+        for (int transition : net.fallingDue()) {
+            opens = Math.min(opens, Window.of(net, transition, state).opens());
+        }
+        return opens == 0 || (opens != Window.NEVER && !isUrgent(state));
+    }
+
+    /** Whether no transition can start a step in a state's marking, with its clocks or with any later ones. */
+    boolean isBlockedForGood(State state) {
+        return Arrays.stream(net(state).spontaneous())
+                .mapToObj(net(state)::transition)
+                .noneMatch(transition -> transition.tests().stream().allMatch(test -> test.holds(state.marking()))
+                        && transition.takes().stream()
+                                .allMatch(take -> state.marking()[take.place()] >= take.weight()
+                                        && state.clocks()[take.place()] <= take.latest()));
+    }
+
+    /** Returns the indexes of the switches whose guards hold in a state. */
+    public List<Integer> openSwitches(State state) {
+        return switchesFrom.get(state.configuration()).stream()
+                .filter(index -> isOpen(state, index))
+                .toList();
     }
 
     /** Returns the indexes of the invariants of a state's configuration that are false in it, ascending. */
@@ -128,35 +158,57 @@ public final class Interpreter {
                 .toList();
     }
 
-    /** Returns the wait after which some transition is due, or {@code Long.MAX_VALUE} if none ever is. */
+    /** Returns the wait after which time cannot pass, or {@code Long.MAX_VALUE} if the state is at rest. */
     public long longestWait(State state) {
         Net net = net(state);
-        long wait = Window.NEVER;
-        for (int transition : net.spontaneous()) {
+        long wait = isUrgent(state) ? 0 : Window.NEVER;
+        for (int transition : net.fallingDue()) {
             wait = Math.min(
                     wait, Window.of(net, transition, state).due(model.rules().timing()));
         }
         return wait;
     }
 
-    private boolean anyEdge(State state, Predicate<Edge> wanted) {
+    private boolean isUrgent(State state) {
+        for (int index : switchesFrom.get(state.configuration())) {
+            if (model.switches().get(index).urgent() && isOpen(state, index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The moments of a state at rest end with the first at which all its clocks have stopped. */
+    private long lastMoment(State state) {
         long longestWait = longestWait(state);
-        return (longestWait != Window.NEVER && anyStep(state, longestWait, wanted))
-                || anySwitch(state, longestWait, wanted);
+        return longestWait != Window.NEVER
+                ? longestWait
+                : IntStream.range(0, state.marking().length)
+                        .mapToLong(place -> net(state).timeToStop(state, place))
+                        .max()
+                        .orElse(0);
+    }
+
+    /** Shows the edges of a state to a test, until it accepts one. */
+    boolean anyEdge(State state, Predicate<Edge> wanted) {
+        long lastMoment = lastMoment(state);
+        return anyStep(state, lastMoment, wanted) || anySwitch(state, lastMoment, wanted);
     }
 
     private boolean anyStep(State state, long longestWait, Predicate<Edge> wanted) {
         Net net = net(state);
         List<Integer> candidates = new ArrayList<>();
         long shortestWait = longestWait;
+        long lastClosing = -1;
         for (int transition : net.spontaneous()) {
-            long opens = Window.of(net, transition, state).opens();
-            if (opens <= longestWait) {
+            Window window = Window.of(net, transition, state);
+            if (window.opens() <= longestWait) {
                 candidates.add(transition);
-                shortestWait = Math.min(shortestWait, opens);
+                shortestWait = Math.min(shortestWait, window.opens());
+                lastClosing = Math.max(lastClosing, window.closes());
             }
         }
-        return LongStream.rangeClosed(shortestWait, longestWait)
+        return LongStream.rangeClosed(shortestWait, Math.min(longestWait, lastClosing))
                 .anyMatch(delay -> new StepSearch(
                                 new Moment(net, state, delay),
                                 model.rules().firing(),
@@ -192,6 +244,7 @@ public final class Interpreter {
     /** Returns the wait after which all kept clocks stand still. Up to it, each wait leads to a different state. */
     private long timeToSettle(State state, int switchIndex) {
         return model.switches().get(switchIndex).kept().stream()
+                .filter(Switch.KeptPlace::keepsClock)
                 .mapToLong(kept -> net(state).timeToStop(state, kept.source()))
                 .max()
                 .orElse(0);
@@ -206,7 +259,7 @@ public final class Interpreter {
         long[] clocks = new long[marking.length];
         for (Switch.KeptPlace kept : change.kept()) {
             marking[kept.target()] = state.marking()[kept.source()];
-            clocks[kept.target()] = net(state).clockAfter(state, delay, kept.source());
+            clocks[kept.target()] = kept.keepsClock() ? net(state).clockAfter(state, delay, kept.source()) : 0;
         }
         return new State(change.target(), marking, clocks);
     }

@@ -15,6 +15,7 @@ final class Net {
     private final Configuration configuration;
     private final long[] clockStops;
     private final int[] spontaneous;
+    private final int[] fallingDue;
 
     // By transition. Arrays are several times quicker than lists until the code is compiled.
     private final Transition.Take[][] takes;
@@ -42,6 +43,9 @@ final class Net {
         spontaneous = IntStream.range(0, count)
                 .filter(index -> transition(index).spontaneous())
                 .toArray();
+        fallingDue = IntStream.of(spontaneous)
+                .filter(index -> transition(index).fallsDue())
+                .toArray();
     }
 
     int placeCount() {
@@ -66,6 +70,10 @@ final class Net {
 
     int[] spontaneous() {
         return spontaneous;
+    }
+
+    int[] fallingDue() {
+        return fallingDue;
     }
 
     /** Returns the forced transitions that have this one as a driver. */

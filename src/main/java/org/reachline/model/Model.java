@@ -19,4 +19,12 @@ public record Model(List<Configuration> configurations, List<Switch> switches, R
         }
         return bySource;
     }
+
+    /** Whether some transition is {@code anytime}, or some switch is urgent. */
+    public boolean hasAnytimeOrUrgent() {
+        return switches.stream().anyMatch(Switch::urgent)
+                || configurations.stream()
+                        .flatMap(configuration -> configuration.transitions().stream())
+                        .anyMatch(Transition::anytime);
+    }
 }

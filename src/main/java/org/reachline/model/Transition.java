@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param triggers the drivers of each {@code on} name; an unconnected input has none. Empty when spontaneous.
  * @param needsAllTriggers whether the names are joined by {@code and}
+ * @param anytime whether it is spontaneous and never due
  */
 public record Transition(
         String name,
@@ -16,6 +17,7 @@ public record Transition(
         List<Test> tests,
         List<List<Integer>> triggers,
         boolean needsAllTriggers,
+        boolean anytime,
         Location location) {
     public Transition {
         takes = List.copyOf(takes);
@@ -28,6 +30,11 @@ public record Transition(
 
     public boolean spontaneous() {
         return triggers.isEmpty();
+    }
+
+    /** Whether the line fires it by itself, once it is feasible: it is spontaneous, and not {@code anytime}. */
+    public boolean fallsDue() {
+        return spontaneous() && !anytime;
     }
 
     /** Returns sets of drivers of which a step must contain one each: names joined by {@code or} form one set. */

@@ -26,10 +26,13 @@ public final class Endings {
         };
     }
 
-    /** Returns what each module waits for at a deadlock, the tokens that make an invariant false, or those that a switch loses. */
+    /** Returns what each module waits for at a deadlock or standstill, the tokens that make an invariant false, or those that a switch loses. */
     public static List<String> explain(Model model, Counterexample counterexample, State end) {
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
+        }
+        if (counterexample.endsInStandstill()) {
+            return waits(model, end);
         }
         return switch (counterexample.kind()) {
             case PROPERTY ->
@@ -37,10 +40,7 @@ public final class Endings {
                         .filter(loss -> loss.occursIn(end))
                         .map(loss -> lost(loss, model, end))
                         .toList();
-            case DEADLOCK ->
-                suspectsAtDeadlock(model, end).stream()
-                        .flatMap(suspect -> suspect.reasons().stream().map(reason -> suspect.module() + ": " + reason))
-                        .toList();
+            case DEADLOCK -> waits(model, end);
             case INVARIANT -> {
                 Configuration configuration = model.configurations().get(end.configuration());
                 yield configuration.invariants().stream()
@@ -50,6 +50,12 @@ public final class Endings {
                         .toList();
             }
         };
+    }
+
+    private static List<String> waits(Model model, State end) {
+        return suspectsAtDeadlock(model, end).stream()
+                .flatMap(suspect -> suspect.reasons().stream().map(reason -> suspect.module() + ": " + reason))
+                .toList();
     }
 
     private static String lost(KeepLoss loss, Model model, State end) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.KeepLoss;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -82,6 +83,11 @@ public final class Playback {
         Configuration configuration = configuration(end);
         if (!configuration.name().equals(claim.configuration())) {
             return "the trace ends in " + configuration.name() + ", not in " + claim.configuration();
+        }
+        if (claim.endsInStandstill()) {
+            return new StandstillSearch(model, interpreter).isStandstill(end)
+                    ? null
+                    : "the last state is no standstill";
         }
         return switch (claim.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";

@@ -38,7 +38,7 @@ public record Timeline(String title, List<Moment> moments, List<String> ending, 
     }
 
     private static List<Suspect> suspects(Model model, Counterexample counterexample, State end) {
-        if (counterexample.kind() == Counterexample.Kind.DEADLOCK) {
+        if (counterexample.kind() == Counterexample.Kind.DEADLOCK || counterexample.endsInStandstill()) {
             return Endings.suspectsAtDeadlock(model, end);
         }
         Configuration last = model.configurations().get(end.configuration());

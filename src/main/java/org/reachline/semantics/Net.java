@@ -25,6 +25,7 @@ public final class Net {
     private final int[] spontaneous;
     private final Arcs[] arcs;
     private final boolean[] lingering;
+    private final boolean[] anytime;
     private final Precedence forcing;
     private final int[] causalOrder;
     private final int[] causalRanks;
@@ -69,7 +70,9 @@ public final class Net {
         stops = configuration.clockStops();
         arcs = configuration.transitions().stream().map(Arcs::of).toArray(Arcs[]::new);
         lingering = new boolean[arcs.length];
+        anytime = new boolean[arcs.length];
         for (int index = 0; index < arcs.length; index++) {
+            anytime[index] = transition(index).anytime();
             lingering[index] = rules.timing() == Rules.Timing.WINDOWS
                     && transition(index).takes().stream().anyMatch(Take::hasDeadline);
         }
@@ -149,6 +152,11 @@ public final class Net {
      */
     public boolean lingers(int transition) {
         return lingering[transition];
+    }
+
+    /** Whether a spontaneous transition is never due. */
+    public boolean anytime(int transition) {
+        return anytime[transition];
     }
 
     /** Returns a transition and all that it may force, directly or not. */

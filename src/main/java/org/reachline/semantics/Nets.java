@@ -20,6 +20,7 @@ public final class Nets {
     private final Task task;
     private final List<Net> nets;
     private final List<List<Integer>> switchesBySource = new ArrayList<>();
+    private final List<List<Switch>> urgentBySource = new ArrayList<>();
     private final Map<Integer, Switcher> switchers = new HashMap<>();
 
     public Nets(Task task) {
@@ -30,10 +31,14 @@ public final class Nets {
                 .toList();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             switchesBySource.add(new ArrayList<>());
+            urgentBySource.add(new ArrayList<>());
         }
         for (int index = 0; index < model.switches().size(); index++) {
             Switch declaration = switchAt(index);
             switchesBySource.get(declaration.source()).add(index);
+            if (declaration.urgent()) {
+                urgentBySource.get(declaration.source()).add(declaration);
+            }
             if (declaration.target() != Switch.OUTSIDE) {
                 switchers.put(index, new Switcher(model, declaration, nets.get(declaration.source())));
             }
@@ -64,6 +69,17 @@ public final class Nets {
     /** Returns the indexes of the switches that leave a configuration. */
     public List<Integer> switchesFrom(int configuration) {
         return switchesBySource.get(configuration);
+    }
+
+    public boolean hasUrgentSwitch(int configuration) {
+        return !urgentBySource.get(configuration).isEmpty();
+    }
+
+    /** Whether an urgent switch is open, so that no time passes. */
+    public boolean isUrgent(int configuration, int[] marking) {
+        return hasUrgentSwitch(configuration)
+                && urgentBySource.get(configuration).stream()
+                        .anyMatch(change -> change.guard().holds(marking));
     }
 
     /** Returns about the most edges that can leave a state of a configuration, at least 1. */

@@ -92,7 +92,7 @@ public final class StepRelation {
             Net.Arcs arcs = net.arcs(transition);
             if (arcs.testsHold(marking) && builder.hasTokensFor(transition)) {
                 starters[starterCount++] = transition;
-                urgent |= arcs.timedTakes().length == 0;
+                urgent |= arcs.timedTakes().length == 0 && !net.anytime(transition);
             }
         }
     }

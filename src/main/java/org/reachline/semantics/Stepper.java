@@ -11,12 +11,14 @@ public final class Stepper {
     private final Net net;
     private final StepBuilder builder;
 
-    /** The spontaneous transitions that are feasible after some wait, and the least such wait of each. */
+    /** The spontaneous transitions that are feasible after some wait, and the least and greatest such wait of each. */
     private final int[] starters;
 
     private final long[] openings;
+    private final long[] closings;
     private int starterCount;
     private long firstOpening;
+    private long lastClosing;
     private long horizon;
     private long[] clocks = {};
     private long wait;
@@ -26,13 +28,20 @@ public final class Stepper {
         builder = new StepBuilder(net, this::inWindow);
         starters = new int[net.spontaneous().length];
         openings = new long[starters.length];
+        closings = new long[starters.length];
     }
 
     /** Visits the steps that leave a state, by rising wait, and returns the wait after which one is due. */
     public long visitSteps(State state, StepVisitor visitor) {
+        return visitSteps(state, false, visitor);
+    }
+
+    /** Likewise, but with no wait if an {@code urgent} switch is open. */
+    public long visitSteps(State state, boolean urgent, StepVisitor visitor) {
         starterCount = 0;
         firstOpening = Waits.FOREVER;
-        horizon = Waits.FOREVER;
+        lastClosing = 0;
+        horizon = urgent ? 0 : Waits.FOREVER;
         for (int transition : net.spontaneous()) {
             consider(transition, state.marking(), state.clocks());
         }
@@ -40,7 +49,8 @@ public final class Stepper {
         builder.moveTo(state.marking());
         clocks = state.clocks();
         StepBuilder.Completion completion = (transitions, count) -> visitor.step(wait, transitions, count);
-        for (wait = firstOpening; more && wait <= horizon; wait++) {
+        long lastWait = more && horizon == Waits.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
+        for (wait = firstOpening; more && wait <= lastWait; wait++) {
             more = start(0, completion);
         }
         return horizon;
@@ -51,6 +61,7 @@ public final class Stepper {
         starterCount = feasible.length;
         System.arraycopy(feasible, 0, starters, 0, starterCount);
         Arrays.fill(openings, 0, starterCount, 0);
+        Arrays.fill(closings, 0, starterCount, 0);
         builder.moveTo(state.marking());
         clocks = state.clocks();
         wait = 0;
@@ -100,18 +111,33 @@ public final class Stepper {
             }
         }
         if (opening <= closing && arcs.testsHold(marking)) {
-            horizon = Math.min(horizon, net.lingers(transition) ? closing : opening);
+            if (!net.anytime(transition)) {
+                horizon = Math.min(horizon, net.lingers(transition) ? closing : opening);
+            }
+            lastClosing = Math.max(lastClosing, closing);
+            closings[starterCount] = closing;
             firstOpening = Math.min(firstOpening, opening);
             starters[starterCount] = transition;
             openings[starterCount++] = opening;
         }
     }
 
-    /** Adds each open starter from an index on to the set. None has closed, as the wait is within the horizon. */
+    /** Returns the wait after which all clocks have stopped. */
+    private long timeToStop(State state) {
+        long longest = 0;
+        for (int place : net.timedPlaces()) {
+            if (state.marking()[place] > 0) {
+                longest = Math.max(longest, net.stop(place) - state.clocks()[place]);
+            }
+        }
+        return longest;
+    }
+
+    /** Adds each open starter from an index on to the set. */
     private boolean start(int from, StepBuilder.Completion visitor) {
         boolean more = true;
         for (int index = from; more && index < starterCount; index++) {
-            if (openings[index] <= wait && builder.hasTokensFor(starters[index])) {
+            if (openings[index] <= wait && wait <= closings[index] && builder.hasTokensFor(starters[index])) {
                 builder.push(starters[index]);
                 more = builder.complete(visitor) && (!net.concurrent() || start(index + 1, visitor));
                 builder.pop();

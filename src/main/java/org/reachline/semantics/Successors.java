@@ -27,12 +27,13 @@ public final class Successors {
         List<Edge> edges = new ArrayList<>();
         Stepper stepper = steppers[state.configuration()];
         int places = state.marking().length;
-        long horizon = stepper.visitSteps(state, (wait, transitions, count) -> {
-            State target = new State(state.configuration(), new int[places], new long[places]);
-            stepper.fire(state, wait, transitions, count, target);
-            edges.add(new Edge(Edge.STEP, transitions[0], target));
-            return edges.size() < limit;
-        });
+        long horizon = stepper.visitSteps(
+                state, nets.isUrgent(state.configuration(), state.marking()), (wait, transitions, count) -> {
+                    State target = new State(state.configuration(), new int[places], new long[places]);
+                    stepper.fire(state, wait, transitions, count, target);
+                    edges.add(new Edge(Edge.STEP, transitions[0], target));
+                    return edges.size() < limit;
+                });
         for (int index : nets.switchesFrom(state.configuration())) {
             Switch declaration = nets.switchAt(index);
             if (declaration.target() != Switch.OUTSIDE && declaration.guard().holds(state.marking())) {

@@ -20,7 +20,7 @@ public final class Switcher {
     public long lastWait(State state, long horizon) {
         long lastWait = 0;
         for (Switch.KeptPlace place : kept) {
-            if (state.marking()[place.source()] > 0) {
+            if (place.keepsClock() && state.marking()[place.source()] > 0) {
                 lastWait = Math.max(lastWait, source.stop(place.source()) - state.clocks()[place.source()]);
             }
         }
@@ -33,7 +33,7 @@ public final class Switcher {
         for (Switch.KeptPlace place : kept) {
             int from = place.source();
             marking[place.target()] = state.marking()[from];
-            if (state.marking()[from] > 0) {
+            if (place.keepsClock() && state.marking()[from] > 0) {
                 clocks[place.target()] = Waits.advance(state.clocks()[from], wait, source.stop(from));
             }
         }

@@ -80,18 +80,33 @@ final class Action {
         if (passing == null) {
             passing = timing.passing(guard);
         }
-        return switches ? switchEdges(sets, set, passing) : sets.count(set, passing, Interval.ALL);
+        if (switches) {
+            return edgesUntilStopped(sets, set, passing, guard, keptStops);
+        }
+        return timing.hasAnytime()
+                ? edgesUntilStopped(sets, set, passing, guard, timing.stops)
+                : sets.count(set, passing, Interval.ALL);
     }
 
-    /** A wait that begins with all kept clocks stopped leads to the same state as the one before, and is no edge. */
-    private long switchEdges(ClockSets sets, int set, MomentQuery anyMoment) {
+    /**
+     * A unit of waiting that begins with some clocks all stopped gives no further edge: the kept clocks for a switch, and
+     * all clocks for a step.
+     *
+     * @param stops for each position, or 0 if its clock is none of those
+     */
+    private long edgesUntilStopped(ClockSets sets, int set, MomentQuery anyMoment, Box within, long[] stops) {
+        long longest = Arrays.stream(stops).max().orElseThrow();
+        long edges = sets.count(set, anyMoment, new Interval(0, longest));
         if (repeating == null) {
-            repeating = timing.passing(new Box(Arrays.stream(keptStops)
-                    .mapToObj(stop -> stop == 0 ? Interval.ALL : Interval.from(stop + 1))
-                    .toList()));
+            Box stopped = within;
+            for (int position = 0; position < stops.length; position++) {
+                stopped = stops[position] == 0 ? stopped : stopped.meet(position, Interval.from(stops[position] + 1));
+            }
+            if (stopped.isEmpty()) {
+                return edges;
+            }
+            repeating = timing.passing(stopped);
         }
-        long longest = Arrays.stream(keptStops).max().orElseThrow();
-        return sets.count(set, anyMoment, new Interval(0, longest))
-                - sets.count(set, repeating, new Interval(1, longest));
+        return edges - sets.count(set, repeating, new Interval(1, longest));
     }
 }

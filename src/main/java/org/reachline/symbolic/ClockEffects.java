@@ -25,6 +25,9 @@ final class ClockEffects {
     private static final int INSTANT = 0;
     private static final int WAITING = 1;
     private static final int EVERY_MOMENT = 2;
+    private static final int EAGER = 0;
+    private static final int LINGERS = 1;
+    private static final int NEVER_DUE = 2;
 
     private final ClockSets sets;
     private final Layouts layouts;
@@ -66,7 +69,10 @@ final class ClockEffects {
         key.add(everyMoment ? EVERY_MOMENT : WAITING);
         for (int index = 0; index < steps.starterCount(); index++) {
             Take[] takes = net.timedTakes(steps.starter(index));
-            key.add(net.lingers(steps.starter(index)) ? 1 : 0);
+            key.add(
+                    net.anytime(steps.starter(index))
+                            ? NEVER_DUE
+                            : net.lingers(steps.starter(index)) ? LINGERS : EAGER);
             key.add(takes.length);
             for (Take take : takes) {
                 addWindow(layout, take.place(), take.earliest(), take.latest());
@@ -113,7 +119,10 @@ final class ClockEffects {
         for (int place : keys.order().places(change.target())) {
             int source = change.sources()[place];
             if (target.stop(place) > 0 && (source < 0 ? change.declared()[place] : marking.tokens[source]) > 0) {
-                addClock(target.stop(place), source < 0 ? Action.RESET : timing.layout.levels[marking.clockOf[source]]);
+                int clockSource = change.clockSources()[place];
+                addClock(
+                        target.stop(place),
+                        clockSource < 0 ? Action.RESET : timing.layout.levels[marking.clockOf[clockSource]]);
             }
         }
         return internAction(timing);
@@ -147,7 +156,7 @@ final class ClockEffects {
         }
         List<Timing.Starter> starters = new ArrayList<>();
         for (int at = 2; at < key.size(); at += 2 + WINDOW_WORDS * key.getInt(at + 1)) {
-            starters.add(new Timing.Starter(windowsAt(at + 1), key.getInt(at) == 1));
+            starters.add(new Timing.Starter(windowsAt(at + 1), key.getInt(at) == LINGERS, key.getInt(at) == NEVER_DUE));
         }
         int kind = key.getInt(1);
         return timings.add(

@@ -48,14 +48,19 @@ sealed interface Label {
      *
      * @param declared the target's declared marking
      * @param sources for each place of the target, the one that it keeps the tokens of, or -1
+     * @param clockSources likewise, the one that it keeps the clock of
      */
-    record Reconfiguration(int id, int target, int[] declared, int[] sources) implements Label {
+    record Reconfiguration(int id, int target, int[] declared, int[] sources, int[] clockSources) implements Label {
         static Reconfiguration of(int id, MarkingKeys keys, Switch change) {
             int[] declared = keys.nets().declared(change.target()).marking();
             int[] sources = new int[declared.length];
             Arrays.fill(sources, -1);
-            change.kept().forEach(place -> sources[place.target()] = place.source());
-            return new Reconfiguration(id, change.target(), declared, sources);
+            int[] clockSources = sources.clone();
+            for (Switch.KeptPlace place : change.kept()) {
+                sources[place.target()] = place.source();
+                clockSources[place.target()] = place.keepsClock() ? place.source() : -1;
+            }
+            return new Reconfiguration(id, change.target(), declared, sources, clockSources);
         }
 
         @Override

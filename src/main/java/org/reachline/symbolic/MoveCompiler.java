@@ -95,7 +95,8 @@ final class MoveCompiler implements StepRelation.Visitor {
         for (int index = 0; index < openSwitches.size(); index++) {
             everyMoment |= keepsClock(openSwitches.getInt(index));
         }
-        Timing own = steps.urgent() ? effects.instant(layout) : effects.waiting(layout, steps, everyMoment);
+        boolean instant = steps.urgent() || nets.isUrgent(marking.configuration, marking.tokens);
+        Timing own = instant ? effects.instant(layout) : effects.waiting(layout, steps, everyMoment);
         timing = own;
         moments = net.concurrent() ? own.moments(set) : EMPTY;
         moves = into;
@@ -162,7 +163,7 @@ final class MoveCompiler implements StepRelation.Visitor {
     private boolean keepsClock(int switchIndex) {
         Net net = nets.get(marking.configuration);
         for (Switch.KeptPlace place : nets.switchAt(switchIndex).kept()) {
-            if (marking.tokens[place.source()] > 0 && net.stop(place.source()) > 0) {
+            if (place.keepsClock() && marking.tokens[place.source()] > 0 && net.stop(place.source()) > 0) {
                 return true;
             }
         }

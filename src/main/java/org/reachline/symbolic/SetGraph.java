@@ -103,16 +103,38 @@ public final class SetGraph {
         }
     }
 
-    /** Whether a set has a state that only switches leave. */
-    public boolean anyOnlySwitching(IntArrayList moves, int set) {
+    /** Gives, for each open switch inside the task, where it leads from a set in which no time passes. */
+    void switchAtOnce(IntArrayList key, IntArrayList moves, int set, Sink sink) {
+        for (int index = FIRST_MOVE; index < moves.size(); index += 2) {
+            if (compiler.label(moves.getInt(index + 1)) instanceof Label.Reconfiguration change) {
+                Action action = effects.action(moves.getInt(index));
+                IntArrayList successor = key.clone();
+                change.apply(keys, successor);
+                sink.accept(successor, action.result, sets.project(set, action.projection));
+            }
+        }
+    }
+
+    /** Whether a set has a state at rest that is no deadlock. */
+    boolean anyRestingWithEdge(IntArrayList moves, int set) {
+        Timing timing = timing(moves);
         return moves.getInt(OPEN_SWITCHES) > 0
-                && effects.timing(moves.getInt(TIMING)).anyStuck(set);
+                ? timing.countAtRest(set) > 0
+                : timing.hasAnytime() && timing.countAtRest(set) > timing.countStuck(set);
+    }
+
+    private Timing timing(IntArrayList moves) {
+        return effects.timing(moves.getInt(TIMING));
+    }
+
+    /** Whether a set has a state that only switches leave, none of which is urgent. */
+    public boolean anyOnlySwitching(IntArrayList moves, int set) {
+        return moves.getInt(OPEN_SWITCHES) > 0 && timing(moves).countStuck(set) > 0;
     }
 
     /** Whether a set has a state that no edge leaves. */
     public boolean anyDeadlock(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) == 0
-                && effects.timing(moves.getInt(TIMING)).anyStuck(set);
+        return moves.getInt(OPEN_SWITCHES) == 0 && timing(moves).countStuck(set) > 0;
     }
 
     /**
@@ -147,12 +169,17 @@ public final class SetGraph {
 
     /** Whether a set of states with a state's marking has that state. */
     public boolean contains(Layout layout, int set, State state) {
+        return only(layout, set, state) != EMPTY;
+    }
+
+    /** Returns the part of a set with a state's marking that is that state. */
+    int only(Layout layout, int set, State state) {
         Net net = keys.nets().get(state.configuration());
         long[] clocks = Arrays.stream(keys.order().places(state.configuration()))
                 .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)
                 .mapToLong(place -> state.clocks()[place])
                 .toArray();
         Box box = layout.boxOf(clocks);
-        return box != null && sets.restrict(set, box) != EMPTY;
+        return box == null ? EMPTY : sets.restrict(set, box);
     }
 }

@@ -30,19 +30,27 @@ final class Timing {
 
     final int[] positionOf;
 
+    /** The value at which each position's clock stops. */
+    final long[] stops;
+
     private final ClockSets sets;
     private final List<Box> feasible = new ArrayList<>();
+    /** Where a starter is feasible that falls due. */
+    private final List<Box> fallingDue = new ArrayList<>();
+
     private final List<Box> due = new ArrayList<>();
     private final @Nullable WaitRule rule;
     private final Projection addZeros;
     private final boolean mayStick;
+    private final boolean mayRest;
     private @Nullable MomentQuery neverFeasible;
+    private @Nullable MomentQuery neverDue;
 
     /** An interval on one level of the layout. */
     record Window(int level, Interval interval) {}
 
-    /** A spontaneous transition's windows, and whether it is due only at the end of one. */
-    record Starter(List<Window> windows, boolean lingers) {}
+    /** A spontaneous transition's windows, and whether it is due only at the end of one, or never. */
+    record Starter(List<Window> windows, boolean lingers, boolean anytime) {}
 
     /**
      * @param starters is null if no time passes
@@ -72,9 +80,12 @@ final class Timing {
             starters.stream().distinct().forEach(this::add);
         }
         mayStick = starters != null && feasible.stream().allMatch(Timing::closes);
-        long[] stops = new long[positions];
+        mayRest = starters != null && fallingDue.stream().allMatch(Timing::closes);
+        stops = new long[positions];
         Arrays.setAll(stops, position -> layout.levelStops[levelAt[position]]);
-        rule = starters == null || positions == 0 ? null : sets.waitRule(stops, due, everyMoment ? null : feasible);
+        rule = starters == null || positions == 0
+                ? null
+                : sets.waitRule(stops, due, everyMoment || hasAnytime() ? null : feasible);
     }
 
     private void add(Starter starter) {
@@ -83,6 +94,10 @@ final class Timing {
             return;
         }
         feasible.add(box);
+        if (starter.anytime()) {
+            return;
+        }
+        fallingDue.add(box);
         if (!starter.lingers()) {
             due.add(box);
             return;
@@ -118,6 +133,11 @@ final class Timing {
         return rule != null;
     }
 
+    /** Whether a step may come where nothing is due, and so also after all clocks have stopped. */
+    boolean hasAnytime() {
+        return fallingDue.size() < feasible.size();
+    }
+
     int moments(int set) {
         return rule == null ? set : sets.moments(sets.project(set, addZeros), rule);
     }
@@ -127,15 +147,33 @@ final class Timing {
         return sets.momentQuery(positionOf[ZERO], due, guard);
     }
 
-    /** Whether a set has a state from which no wait leads to a step. */
-    boolean anyStuck(int set) {
+    /** Counts the states of a set from which no wait leads to a step. Where no time passes, there are none. */
+    long countStuck(int set) {
         if (!mayStick || feasible.isEmpty() || set == EMPTY) {
-            return mayStick && set != EMPTY;
+            return mayStick ? sets.size(set) : 0;
         }
         if (neverFeasible == null) {
             neverFeasible = sets.momentQuery(positionOf[ZERO], feasible, Box.all(levelAt.length));
         }
+        return countEndless(set, neverFeasible);
+    }
+
+    /** Counts the states of a set in which time passes and nothing ever falls due. */
+    long countAtRest(int set) {
+        if (!hasAnytime()) {
+            return countStuck(set);
+        }
+        if (!mayRest || fallingDue.isEmpty() || set == EMPTY) {
+            return mayRest ? sets.size(set) : 0;
+        }
+        if (neverDue == null) {
+            neverDue = sets.momentQuery(positionOf[ZERO], fallingDue, Box.all(levelAt.length));
+        }
+        return countEndless(set, neverDue);
+    }
+
+    private long countEndless(int set, MomentQuery query) {
         long afterAllStops = Arrays.stream(layout.levelStops).max().orElseThrow() + 1;
-        return sets.count(set, neverFeasible, new Interval(afterAllStops, afterAllStops)) > 0;
+        return sets.count(set, query, new Interval(afterAllStops, afterAllStops));
     }
 }

@@ -9,6 +9,11 @@ public record Goal(Kind kind, int configuration, int index) {
         /** The configuration's invariant of this index is false. */
         INVARIANT,
         /** The guard holds of the task's switch of this index, which leads outside. */
-        EXIT
+        EXIT,
+        /**
+         * The state is no deadlock, yet no path from it fires a transition that falls due. The index is 0. An engine
+         * gives a path to at least one such state of a task, not to one in each configuration.
+         */
+        STANDSTILL
     }
 }

@@ -9,6 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param edges null where composition cannot give them
  * @param neverFired the transitions that are in no step, ascending; empty where the engine cannot tell
- * @param switchOnly whether a state was seen that only a switch can leave
+ * @param switchOnly whether a state was seen that only a switch can leave, and in which no urgent one is open
  */
 public record Share(BigInteger states, @Nullable BigInteger edges, List<Integer> neverFired, boolean switchOnly) {}

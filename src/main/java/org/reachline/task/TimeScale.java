@@ -19,7 +19,7 @@ public record TimeScale(long unit) {
         long unit = 0;
         for (Configuration configuration : model.configurations()) {
             for (Transition transition : configuration.transitions()) {
-                if (model.rules().timing() == Rules.Timing.WINDOWS && mayDally(transition)) {
+                if (transition.anytime() || (model.rules().timing() == Rules.Timing.WINDOWS && mayDally(transition))) {
                     return new TimeScale(1);
                 }
                 for (Transition.Take take : transition.takes()) {
@@ -46,7 +46,10 @@ public record TimeScale(long unit) {
                         net.instances(),
                         net.location()))
                 .toList();
-        return new Task(new Model(configurations, model.switches(), model.rules(), model.initial()), task.entries());
+        return new Task(
+                new Model(configurations, model.switches(), model.rules(), model.initial()),
+                task.entries(),
+                task.seeksStandstill());
     }
 
     /** Turns a witness of the shrunk task into one of the task. */
@@ -90,6 +93,7 @@ public record TimeScale(long unit) {
                 transition.tests(),
                 transition.triggers(),
                 transition.needsAllTriggers(),
+                transition.anytime(),
                 transition.location());
     }
 

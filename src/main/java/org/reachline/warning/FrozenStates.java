@@ -19,6 +19,7 @@ import org.reachline.language.text.DependencyOrder;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.Transition;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
 
@@ -60,10 +61,15 @@ public final class FrozenStates implements CycleSample {
             Collections.shuffle(edges, random);
             edges.stream().filter(edge -> !edge.leadsOutside()).forEach(edge -> pending.push(edge.target()));
             if (interpreter.longestWait(state) == 0) {
+                List<Transition> transitions =
+                        model.configurations().get(state.configuration()).transitions();
                 steps.put(
                         state,
                         edges.stream()
-                                .filter(edge -> edge.move() instanceof Move.Fire)
+                                .filter(edge -> edge.move() instanceof Move.Fire fire
+                                        && fire.transitions().stream()
+                                                .map(transitions::get)
+                                                .anyMatch(Transition::fallsDue))
                                 .toList());
             }
             work += (edges.size() + 1L)

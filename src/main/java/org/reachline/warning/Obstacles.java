@@ -89,9 +89,22 @@ record Obstacles(Configuration configuration, State state) {
                 .findFirst();
         return transition.name() + " "
                 + missed.orElse(
-                        needs.isEmpty()
-                                ? "needs its intervals to be open together, and they never are"
-                                : "waits for " + Phrases.list(needs, "and"));
+                        needs.isEmpty() ? explainTiming(transition) : "waits for " + Phrases.list(needs, "and"));
+    }
+
+    /** Explains a spontaneous transition that has its tokens and passes its tests. */
+    private String explainTiming(Transition transition) {
+        long opens = transition.takes().stream()
+                .mapToLong(take -> take.earliest() - state.clocks()[take.place()])
+                .max()
+                .orElse(0);
+        if (transition.takes().stream()
+                .anyMatch(take -> take.hasDeadline() && take.latest() - state.clocks()[take.place()] < opens)) {
+            return "needs its intervals to be open together, and they never are";
+        }
+        return transition.anytime()
+                ? "is anytime, and does not set the line moving"
+                : "needs time to pass, which an urgent switch prevents";
     }
 
     private String condition(Transition.Test test) {

@@ -10,6 +10,7 @@ import org.reachline.model.State;
 import org.reachline.symbolic.Layout;
 import org.reachline.symbolic.MarkingStore;
 import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StandstillFinder;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
@@ -19,12 +20,14 @@ final class PathBuilder {
     private final MarkingStore markings;
     private final VisitLog log;
     private final Interpreter interpreter;
+    private final StandstillFinder standstills;
     private final IntArrayList key = new IntArrayList();
     private final IntArrayList moves = new IntArrayList();
     private final IntArrayList wantedKey = new IntArrayList();
     private boolean reached;
 
-    PathBuilder(SetGraph graph, MarkingStore markings, VisitLog log) {
+    PathBuilder(SetGraph graph, MarkingStore markings, VisitLog log, StandstillFinder standstills) {
+        this.standstills = standstills;
         this.graph = graph;
         this.markings = markings;
         this.log = log;
@@ -35,11 +38,13 @@ final class PathBuilder {
     Witness build(Goal goal, int lastVisit) {
         int at = lastVisit;
         Layout layout = open(at);
-        State state = graph.pick(
-                key,
-                layout,
-                log.visit(at).set(),
-                subset -> goal.kind() != Goal.Kind.DEADLOCK || graph.anyDeadlock(moves, subset));
+        State state = goal.kind() == Goal.Kind.STANDSTILL
+                ? standstills.find(key, layout, moves, log.visit(at).set()).orElseThrow()
+                : graph.pick(
+                        key,
+                        layout,
+                        log.visit(at).set(),
+                        subset -> goal.kind() != Goal.Kind.DEADLOCK || graph.anyDeadlock(moves, subset));
         List<Move> backwards = new ArrayList<>();
         while ((at = parentOf(at, state)) != VisitLog.NONE) {
             if (backwards.size() == Witness.MAX_MOVES) {

@@ -15,6 +15,7 @@ import org.reachline.symbolic.Layout;
 import org.reachline.symbolic.MarkingKeys;
 import org.reachline.symbolic.MarkingStore;
 import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StandstillFinder;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -35,6 +36,7 @@ public final class WitnessSearch implements AutoCloseable {
     private final VisitLog log;
     private final SearchOrder order;
     private final PathBuilder paths;
+    private final StandstillFinder standstills;
     private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
     private final List<Witness> found = new ArrayList<>();
     private final List<Goal> met = new ArrayList<>();
@@ -56,7 +58,8 @@ public final class WitnessSearch implements AutoCloseable {
             markings = new MarkingStore(graph, memory);
             log = new VisitLog(memory);
             order = new SearchOrder(graph.keys(), markings, memory);
-            paths = new PathBuilder(graph, markings, log);
+            standstills = new StandstillFinder(graph);
+            paths = new PathBuilder(graph, markings, log, standstills);
             task.entries()
                     .forEach(entry -> graph.entry(entry, (at, layout, set) -> offer(VisitLog.NONE, at, layout, set)));
         } catch (RuntimeException | Error failure) {
@@ -113,6 +116,11 @@ public final class WitnessSearch implements AutoCloseable {
         Goal deadlock = new Goal(Goal.Kind.DEADLOCK, key.getInt(0), 0);
         if (wanted.containsKey(deadlock) && graph.anyDeadlock(moves, fresh)) {
             met.add(deadlock);
+        }
+        Goal standstill = new Goal(Goal.Kind.STANDSTILL, key.getInt(0), 0);
+        if (wanted.containsKey(standstill)
+                && standstills.find(key, markings.layout(marking), moves, fresh).isPresent()) {
+            met.add(standstill);
         }
         graph.expand(key, moves, fresh, (target, layout, set) -> offer(visit, target, layout, set));
         for (Goal goal : met) {

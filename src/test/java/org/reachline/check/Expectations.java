@@ -9,7 +9,9 @@ import org.reachline.model.Model;
 import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
+import org.reachline.task.Task;
 import org.reachline.task.Witness;
+import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 
 /** Holds results against the plain explorer. */
@@ -20,7 +22,11 @@ public final class Expectations {
     public static Result.Complete assertRight(Result result, Model model) {
         assertThat(result).isInstanceOf(Result.Complete.class);
         Result.Complete complete = (Result.Complete) result;
-        Outcome expected = PlainExplorer.explore(model);
+        Outcome expected = PlainExplorer.explore(new Task(model, List.of(model.initial()), true));
+        complete.properties().stream()
+                .filter(property -> property.name().equals("no_standstill"))
+                .forEach(property ->
+                        assertThat(property.holds()).as(result.model()).isNotEqualTo(Outcomes.hasStandstill(expected)));
         assertThat(complete.configurations()).hasSameSizeAs(expected.shares());
         for (int index = 0; index < expected.shares().size(); index++) {
             ConfigurationResult actual = complete.configurations().get(index);

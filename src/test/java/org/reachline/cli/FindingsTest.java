@@ -52,9 +52,9 @@ final class FindingsTest {
         JsonNode result =
                 json(1, WORN_MILL.formatted("mill.busy keep all"), method, "--traces=" + traces, "--junit=" + junit);
 
-        assertThat(result.at("/properties/0/name").asText()).isEqualTo("keep_all_loses_nothing");
-        assertThat(result.get("properties").findValuesAsText("holds")).containsExactly("false", "true");
-        assertThat(result.at("/properties/0/location/line").asInt()).isEqualTo(7);
+        assertThat(result.at("/properties/1/name").asText()).isEqualTo("keep_all_loses_nothing");
+        assertThat(result.get("properties").findValuesAsText("holds")).containsExactly("true", "false", "true");
+        assertThat(result.at("/properties/1/location/line").asInt()).isEqualTo(7);
         assertThat(result.findValues("violated")).hasSize(2).allMatch(JsonNode::isEmpty);
         assertThat(Files.readString(junit)).contains("name=\"property keep_all_loses_nothing\"", "failures=\"1\"");
         try (Stream<Path> files = Files.list(traces)) {
@@ -70,10 +70,10 @@ final class FindingsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "mill.idle keep all, 2",
-        "mill.busy keep lamp, 2",
-        "mill.busy, 2",
-        "mill.busy keep all allow keep_all_loses_nothing, 1"
+        "mill.idle keep all, 3",
+        "mill.busy keep lamp, 3",
+        "mill.busy, 3",
+        "mill.busy keep all allow keep_all_loses_nothing, 2"
     })
     void aSwitchThatLosesNothingOrSaysWhatItMeansPasses(String rest, int judged) throws IOException {
         assertThat(json(0, WORN_MILL.formatted(rest)).get("properties")).hasSize(judged);

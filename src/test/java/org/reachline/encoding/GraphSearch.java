@@ -21,6 +21,7 @@ import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
 import org.reachline.graph.Tally;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
@@ -109,6 +110,7 @@ public final class GraphSearch {
         goals.forEach((goal, state) -> assertThat(
                         switch (goal.kind()) {
                             case DEADLOCK -> interpreter.isDeadlock(state);
+                            case STANDSTILL -> new StandstillSearch(task.model()).isStandstill(state);
                             case INVARIANT -> interpreter.violated(state).contains(goal.index());
                             case EXIT ->
                                 task.model()

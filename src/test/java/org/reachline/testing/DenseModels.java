@@ -25,6 +25,10 @@ public final class DenseModels {
     public record Sample(String text, Task task, Outcome expected) {}
 
     private final Dice dice;
+
+    /** Whether the model may have anytime transitions, urgent switches and a keep across arguments. */
+    private final boolean wholeLanguage;
+
     private final List<Integer> placeCounts;
 
     /** Whether the first two modules lie inside the composite instance {@code pair}. */
@@ -34,7 +38,8 @@ public final class DenseModels {
     private final List<String> pairMembers = new ArrayList<>();
     private final List<String> connections = new ArrayList<>();
 
-    private DenseModels(Dice dice) {
+    private DenseModels(Dice dice, boolean wholeLanguage) {
+        this.wholeLanguage = wholeLanguage;
         this.dice = dice;
         placeCounts = Stream.generate(() -> dice.between(1, 4))
                 .limit(dice.between(2, 5))
@@ -42,13 +47,23 @@ public final class DenseModels {
         paired = placeCounts.size() > 2 && dice.chance(0.25);
     }
 
-    /** Returns a task that may have several entries, and switches that lead outside. */
+    /** Returns a task that seeks standstills, and may have several entries and switches that lead outside. */
     public static Sample sample(long seed) {
+        return sample(seed, false);
+    }
+
+    /** Likewise, with anytime transitions, urgent switches and a keep across arguments. */
+    public static Sample sampleOfWholeLanguage(long seed) {
+        return sample(seed, true);
+    }
+
+    private static Sample sample(long seed, boolean wholeLanguage) {
         Dice dice = new Dice(seed);
         int leastStates = dice.of(List.of(1, 3, 8, 8));
         while (true) {
-            String text = new DenseModels(dice).write();
-            Task task = RandomModels.cut(Models.parse(text), dice);
+            String text = new DenseModels(dice, wholeLanguage).write();
+            Task cut = RandomModels.cut(Models.parse(text), dice);
+            Task task = new Task(cut.model(), cut.entries(), true);
             Optional<Outcome> expected = PlainExplorer.tryExplore(task, STATE_LIMIT)
                     .filter(outcome -> outcome.work().exploredStates() >= leastStates);
             if (expected.isPresent()) {
@@ -71,7 +86,7 @@ public final class DenseModels {
         connections.forEach(connection -> members.add("connect " + connection));
         members.add("invariant safe : " + formula());
         sections.add(new Section("configuration A", dice.shuffled(members)));
-        if (dice.chance(0.4)) {
+        if (dice.chance(wholeLanguage ? 0.7 : 0.4)) {
             addSecondConfiguration();
         }
         sections.add(new Section("firing " + dice.of("single", "single", "concurrent")));
@@ -91,7 +106,8 @@ public final class DenseModels {
                 dice.of(List.of(0.3, 0.5, 0.7)),
                 dice.of(List.of(0.0, 0.3, 0.6, 0.9)),
                 dice.of(List.of(0.0, 0.2, 0.5)),
-                dice.of(List.of(0.3, 0.6, 0.9)));
+                dice.of(List.of(0.3, 0.6, 0.9)),
+                wholeLanguage ? dice.of(List.of(0.0, 0.0, 0.3, 0.7)) : 0);
         for (int index = 0; index < placeCounts.size(); index++) {
             DenseModule module = new DenseModule(dice, mix, index, placeCounts, drivers);
             sections.add(module.section());
@@ -119,7 +135,7 @@ public final class DenseModels {
         connections.add(source + " -> " + target);
     }
 
-    /** The last instance may get another duration, so only {@code keep all} may meet it. */
+    /** The last instance may get another duration, so that naming it keeps it across arguments. */
     private void addSecondConfiguration() {
         List<String> members = new ArrayList<>(List.of(instance(placeCounts.size() - 1)));
         dice.shuffled(connections).stream()
@@ -127,13 +143,13 @@ public final class DenseModels {
                 .forEach(connection -> members.add("disconnect " + connection));
         sections.add(new Section("configuration B extends A", members));
         sections.add(new Section("initial A"));
-        List<String> keepable = IntStream.range(0, placeCounts.size() - 1)
+        List<String> keepable = IntStream.range(0, placeCounts.size() - (wholeLanguage ? 0 : 1))
                 .mapToObj(module -> inPair(module) ? "pair" : "i" + module)
                 .distinct()
                 .toList();
         for (int number = dice.between(0, 2); number >= 0; number--) {
             String some = String.join(", ", dice.shuffled(keepable).subList(0, dice.between(1, keepable.size())));
-            sections.add(new Section("switch s" + number + " : "
+            sections.add(new Section((wholeLanguage && dice.chance(0.3) ? "urgent " : "") + "switch s" + number + " : "
                     + (number == 0 ? "A -> B" : dice.of("B -> A", "B -> A", "A -> A", "B -> B"))
                     + (dice.chance(0.8) ? " when " + formula() : "")
                     + dice.of("", " keep all", " keep " + some, " keep " + some)));

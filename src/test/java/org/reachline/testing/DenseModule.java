@@ -17,7 +17,7 @@ final class DenseModule {
     record Wire(int source, String output, int target, String input, boolean event) {}
 
     /** How likely each feature is. Every model has its own mix, so that some are extreme in each. */
-    record Mix(double forced, double timed, double tested, double conjunction) {}
+    record Mix(double forced, double timed, double tested, double conjunction, double anytime) {}
 
     private final Dice dice;
     private final Mix mix;
@@ -69,8 +69,11 @@ final class DenseModule {
                             .mapToObj(_ -> trigger(earlier))
                             .distinct()
                             .collect(Collectors.joining(dice.chance(mix.conjunction()) ? " and " : " or "));
+        } else if (mix.anytime() > 0 && dice.chance(mix.anytime())) {
+            text = "anytime " + text;
         }
-        members.add(text);
+        // After an arrow with no places, the next member's "anytime" would be read as one.
+        members.add(mix.anytime() > 0 && text.endsWith("-> ") ? text + "when p0 >= 0" : text);
         members.add("output event o" + number + " = t" + number);
     }
 

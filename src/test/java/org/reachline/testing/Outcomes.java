@@ -2,6 +2,8 @@ package org.reachline.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
@@ -18,13 +20,25 @@ public final class Outcomes {
     public static void assertAgree(Task task, Outcome expected, Outcome outcome, String description) {
         assertThat(outcome.complete()).as(description).isTrue();
         assertThat(outcome.shares()).as(description).isEqualTo(expected.shares());
-        assertThat(outcome.witnesses().stream().map(Witness::goal))
+        assertThat(goalsBesideStandstills(outcome))
                 .as(description)
-                .containsExactlyInAnyOrderElementsOf(
-                        expected.witnesses().stream().map(Witness::goal).toList());
+                .containsExactlyInAnyOrderElementsOf(goalsBesideStandstills(expected));
+        assertThat(hasStandstill(outcome)).as(description + ", standstill").isEqualTo(hasStandstill(expected));
         assertThat(outcome.witnesses())
                 .as(description)
                 .allMatch(witness ->
                         task.entries().contains(witness.entry()) && PlainExplorer.confirms(task.model(), witness));
+    }
+
+    public static boolean hasStandstill(Outcome outcome) {
+        return goalsBesideStandstills(outcome).size() < outcome.witnesses().size();
+    }
+
+    /** An engine need not tell of a standstill in each configuration that has one. */
+    private static List<Goal> goalsBesideStandstills(Outcome outcome) {
+        return outcome.witnesses().stream()
+                .map(Witness::goal)
+                .filter(goal -> goal.kind() != Goal.Kind.STANDSTILL)
+                .toList();
     }
 }

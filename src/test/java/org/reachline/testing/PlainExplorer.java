@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.Replay;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -37,6 +38,7 @@ public final class PlainExplorer {
     private final Deque<State> frontier = new ArrayDeque<>();
     private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
     private final List<Counts> counts;
+    private PlainStandstills standstills;
 
     /** How a state was first reached; an entry state has no source. */
     private record Arrival(State source, Move move) {}
@@ -66,7 +68,7 @@ public final class PlainExplorer {
 
     /** Throws {@link NoVerdictException} if the task has more states than the limit. */
     public static Outcome explore(Task task, long stateLimit) {
-        return new PlainExplorer(task.model(), stateLimit).run(task.entries());
+        return new PlainExplorer(task.model(), stateLimit).run(task);
     }
 
     /** Returns nothing if the task has no verdict within the limit. */
@@ -88,6 +90,7 @@ public final class PlainExplorer {
                 && end.configuration() == goal.configuration()
                 && switch (goal.kind()) {
                     case DEADLOCK -> interpreter.isDeadlock(end);
+                    case STANDSTILL -> new StandstillSearch(model).isStandstill(end);
                     case INVARIANT -> interpreter.violated(end).contains(goal.index());
                     case EXIT ->
                         interpreter
@@ -96,10 +99,14 @@ public final class PlainExplorer {
                 };
     }
 
-    private Outcome run(List<Integer> entries) {
-        entries.forEach(entry -> reach(State.declared(model, entry), new Arrival(null, null)));
+    private Outcome run(Task task) {
+        standstills = task.seeksStandstill() ? new PlainStandstills(model) : null;
+        task.entries().forEach(entry -> reach(State.declared(model, entry), new Arrival(null, null)));
         while (!frontier.isEmpty()) {
             expand(frontier.remove());
+        }
+        if (standstills != null) {
+            standstills.all().forEach(state -> found(Goal.Kind.STANDSTILL, 0, state));
         }
         List<Share> shares =
                 IntStream.range(0, counts.size()).mapToObj(this::share).toList();
@@ -113,6 +120,9 @@ public final class PlainExplorer {
         count.states++;
         interpreter.forEachEdge(state, edge -> {
             count.edges++;
+            if (standstills != null) {
+                standstills.add(state, edge);
+            }
             if (edge.move() instanceof Move.Fire fire) {
                 count.steps++;
                 fire.transitions().forEach(count.fired::set);
@@ -125,7 +135,7 @@ public final class PlainExplorer {
         });
         if (count.edges == edgesBefore) {
             found(Goal.Kind.DEADLOCK, 0, state);
-        } else if (count.steps == stepsBefore) {
+        } else if (count.steps == stepsBefore && interpreter.longestWait(state) > 0) {
             count.switchOnly = true;
         }
         interpreter.violated(state).forEach(invariant -> found(Goal.Kind.INVARIANT, invariant, state));

@@ -50,13 +50,7 @@ public final class RandomModels {
     static Task cut(Model model, Dice dice) {
         List<Switch> switches = model.switches().stream()
                 .map(change -> change.kept().isEmpty() && dice.chance(0.5)
-                        ? new Switch(
-                                change.name(),
-                                change.source(),
-                                Switch.OUTSIDE,
-                                change.guard(),
-                                List.of(),
-                                change.location())
+                        ? change.leadingOutside(change.source(), change.name().hashCode() % 2 == 0)
                         : change)
                 .toList();
         Model part = new Model(model.configurations(), switches, model.rules(), model.initial());

@@ -46,7 +46,7 @@ class RandomModelsTest {
                 kinds.add(witness.goal().kind());
             }
         }
-        assertThat(kinds).containsExactlyInAnyOrder(Goal.Kind.values());
+        assertThat(kinds).containsExactlyInAnyOrder(Goal.Kind.DEADLOCK, Goal.Kind.INVARIANT, Goal.Kind.EXIT);
     }
 
     private static List<String> answers(Model model) {

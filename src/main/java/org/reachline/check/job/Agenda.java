@@ -15,7 +15,9 @@ import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Model;
+import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
@@ -34,6 +36,7 @@ final class Agenda {
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
+    private final StandstillSearch standstills;
     private final TraceBudget traces = new TraceBudget();
     private final Confirmations confirmations;
 
@@ -61,13 +64,18 @@ final class Agenda {
         model = properties.watchedModel();
         groups = new KeepGroups(model);
         interpreter = new Interpreter(model);
+        standstills = new StandstillSearch(model, interpreter);
         confirmations = new Confirmations(model, groups, interpreter, traces);
         possible = groups.possibleEntries(neverTaken);
         unfinished = new LinkedHashSet<>(possible.keySet());
     }
 
     ModelPart cut(Set<Integer> entries) {
-        return ModelPart.cut(model, groups, entries);
+        return ModelPart.cut(model, groups, entries, properties.seeksStandstill() ? this::isDeadEnd : null);
+    }
+
+    private boolean isDeadEnd(int entry) {
+        return !standstills.canMove(State.declared(model, entry));
     }
 
     /** Replays and names some findings, whose entries are confirmed. */

@@ -24,7 +24,7 @@ import org.reachline.task.Goal;
 /**
  * The properties that every check judges, unless the model allows them to fail. Immutable.
  *
- * <p>Engines know nothing of them. What a {@code keep all} switch may lose is asked as a further invariant of the
+ * <p>Engines look for a standstill if the task asks them to. What a {@code keep all} switch may lose is asked as a further invariant of the
  * switch's source, which comes after the configuration's own.
  */
 final class BuiltInProperties {
@@ -69,9 +69,16 @@ final class BuiltInProperties {
                 : Optional.empty();
     }
 
+    boolean seeksStandstill() {
+        return judges(Allowance.NO_STANDSTILL);
+    }
+
     /** Returns the verdicts, given a counterexample for each reachable goal of the watched model. */
     List<PropertyResult> judge(Map<Goal, Counterexample> found) {
         List<PropertyResult> verdicts = new ArrayList<>();
+        if (seeksStandstill()) {
+            verdicts.add(noStandstill(found));
+        }
         if (judges(Allowance.KEEP_ALL_LOSES_NOTHING)) {
             verdicts.add(keepAllLosesNothing(found));
         }
@@ -79,6 +86,25 @@ final class BuiltInProperties {
             verdicts.add(noInvariantDropped());
         }
         return verdicts;
+    }
+
+    private PropertyResult noStandstill(Map<Goal, Counterexample> found) {
+        String name = Allowance.NO_STANDSTILL.word();
+        return found.entrySet().stream()
+                .filter(entry -> entry.getKey().kind() == Goal.Kind.STANDSTILL)
+                .findFirst()
+                .map(entry -> new PropertyResult(
+                        name,
+                        false,
+                        entry.getValue(),
+                        entry.getValue().configuration(),
+                        parsed.model()
+                                .configurations()
+                                .get(entry.getKey().configuration())
+                                .location(),
+                        "the line can come to a standstill in %s: it is no deadlock, but whatever switch or anytime transition follows, nothing moves by itself again"
+                                .formatted(entry.getValue().configuration())))
+                .orElseGet(() -> PropertyResult.holding(name));
     }
 
     private PropertyResult keepAllLosesNothing(Map<Goal, Counterexample> found) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
+import org.reachline.language.text.Allowance;
 import org.reachline.model.Model;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
@@ -49,7 +50,8 @@ final class Counterexamples {
 
     /**
      * Returns a counterexample for each goal of some findings, whose entries are confirmed. They are in the order of
-     * their configurations, in each with the deadlock first and then the violations by name.
+     * their configurations, in each with the deadlock first and then the violations by name. Of all
+     * standstills, only the nearest is given.
      *
      * @throws IllegalStateException if a path is none, or does not end as its witness claims
      */
@@ -58,7 +60,7 @@ final class Counterexamples {
         findings.forEach(finding -> traces.add(Map.entry(finding.goal(), extend(traceTo(finding.entry()), finding))));
         Comparator<Goal> reported = Comparator.comparingInt(Goal::configuration)
                 .thenComparing(Goal::kind)
-                .thenComparing(this::invariantName)
+                .thenComparing(this::nameOf)
                 .thenComparingInt(Goal::index);
         traces.sort(Comparator.<Map.Entry<Goal, Trace>>comparingLong(
                         entry -> entry.getValue().length())
@@ -66,8 +68,11 @@ final class Counterexamples {
         Map<Goal, Counterexample> found = new TreeMap<>(reported);
         long length = 0;
         long characters = 0;
+        boolean hasStandstill = false;
         for (Map.Entry<Goal, Trace> entry : traces) {
-            if (!found.containsKey(entry.getKey())) {
+            boolean standstill = entry.getKey().kind() == Goal.Kind.STANDSTILL;
+            if (standstill ? !hasStandstill : !found.containsKey(entry.getKey())) {
+                hasStandstill |= standstill;
                 length += entry.getValue().length();
                 characters += entry.getValue().characters();
                 boolean fits = length <= Witness.MAX_MOVES && characters <= MAX_CHARACTERS;
@@ -82,17 +87,22 @@ final class Counterexamples {
     private Counterexample name(Goal goal, @Nullable List<Counterexample.Entry> trace) {
         Counterexample.Kind kind = goal.kind() == Goal.Kind.DEADLOCK
                 ? Counterexample.Kind.DEADLOCK
-                : properties.lossAt(goal).isPresent() ? Counterexample.Kind.PROPERTY : Counterexample.Kind.INVARIANT;
+                : goal.kind() == Goal.Kind.STANDSTILL || properties.lossAt(goal).isPresent()
+                        ? Counterexample.Kind.PROPERTY
+                        : Counterexample.Kind.INVARIANT;
         return new Counterexample(
                 kind,
-                kind == Counterexample.Kind.INVARIANT ? invariantName(goal) : null,
-                kind == Counterexample.Kind.PROPERTY ? invariantName(goal) : null,
+                kind == Counterexample.Kind.INVARIANT ? nameOf(goal) : null,
+                kind == Counterexample.Kind.PROPERTY ? nameOf(goal) : null,
                 model.configurations().get(goal.configuration()).name(),
                 trace == null ? List.of() : trace,
                 trace == null ? LEFT_OUT : null);
     }
 
-    private String invariantName(Goal goal) {
+    private String nameOf(Goal goal) {
+        if (goal.kind() == Goal.Kind.STANDSTILL) {
+            return Allowance.NO_STANDSTILL.word();
+        }
         return goal.kind() == Goal.Kind.INVARIANT
                 ? model.configurations()
                         .get(goal.configuration())

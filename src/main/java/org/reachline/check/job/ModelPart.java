@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
@@ -30,7 +32,8 @@ import org.reachline.task.Witness;
  * @param switches the model's index of each switch of the task
  */
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
-    static ModelPart cut(Model model, KeepGroups groups, Set<Integer> entries) {
+    /** {@code deadEnds} is null unless standstills are sought. It accepts the exits' targets that can never move. */
+    static ModelPart cut(Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -39,13 +42,14 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         for (int index : switches) {
             Switch change = model.switches().get(index);
             int source = requireNonNull(positions.get(change.source()));
-            int target = groups.leavesGroup(index) ? Switch.OUTSIDE : requireNonNull(positions.get(change.target()));
             cutSwitches.add(
-                    new Switch(change.name(), source, target, change.guard(), change.kept(), change.location()));
+                    groups.leavesGroup(index)
+                            ? change.leadingOutside(source, deadEnds != null && deadEnds.test(change.target()))
+                            : change.between(source, requireNonNull(positions.get(change.target()))));
         }
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
-        Task task = new Task(cut, entries.stream().map(positions::get).toList());
+        Task task = new Task(cut, entries.stream().map(positions::get).toList(), deadEnds != null);
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 

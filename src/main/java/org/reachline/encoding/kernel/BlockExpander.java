@@ -7,6 +7,7 @@ import java.util.List;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.Tally;
+import org.reachline.interpreter.StandstillSearch;
 
 /** Sorts states into blocks by configuration, and has each block expanded. One thread uses it at a time. */
 final class BlockExpander implements Expander {
@@ -20,10 +21,12 @@ final class BlockExpander implements Expander {
         frame = packing.frame();
         words = packing.words();
         expanders = new ConfigurationExpander[kernels.size()];
+        StandstillSearch standstills =
+                new StandstillSearch(packing.nets().task().model());
         Arrays.setAll(
                 expanders,
                 index -> new ConfigurationExpander(
-                        packing, index, kernels.get(index), provenInvariants.get(index), sightings));
+                        packing, index, kernels.get(index), provenInvariants.get(index), standstills, sightings));
         blocks = Arrays.stream(expanders).map(ConfigurationExpander::block).toArray(StateBlock[]::new);
     }
 

@@ -3,9 +3,11 @@ package org.reachline.encoding.kernel;
 import com.google.common.math.LongMath;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.graph.Expander.Sighting;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.Tally;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Invariant;
 import org.reachline.model.Switch;
 import org.reachline.semantics.Nets;
@@ -16,6 +18,7 @@ final class ConfigurationExpander {
     /** A block gets fewer states where their successors could take more room than this. */
     private static final long MAX_SUCCESSOR_WORDS = 1 << 22;
 
+    private final Packing packing;
     private final Nets nets;
     private final int configuration;
     private final Kernel kernel;
@@ -29,16 +32,28 @@ final class ConfigurationExpander {
     private final BitSet exited = new BitSet();
     private boolean deadlocked;
     private boolean switchOnly;
+
+    /** Is null unless a standstill is still sought. */
+    private @Nullable StandstillSearch standstills;
+
     private long states;
     private long edges;
 
     /** The {@code proven} invariants are not checked. Each goal is added to {@code sightings} when it is first met. */
-    ConfigurationExpander(Packing packing, int configuration, Kernel kernel, BitSet proven, List<Sighting> sightings) {
+    ConfigurationExpander(
+            Packing packing,
+            int configuration,
+            Kernel kernel,
+            BitSet proven,
+            StandstillSearch search,
+            List<Sighting> sightings) {
         settled = (BitSet) proven.clone();
         this.configuration = configuration;
         this.kernel = kernel;
         this.sightings = sightings;
+        this.packing = packing;
         nets = packing.nets();
+        standstills = nets.task().seeksStandstill() ? search : null;
         long mostWords = LongMath.saturatedMultiply(nets.roughEdgeLimit(configuration), packing.words());
         block = new StateBlock(packing.words(), Math.clamp(MAX_SUCCESSOR_WORDS / mostWords, 1, StateBlock.CAPACITY));
         formulas = new BlockFormulas(packing.layout(configuration), block);
@@ -107,6 +122,10 @@ final class ConfigurationExpander {
         for (int index = 0; index < block.size(); index++) {
             if (block.edges()[index] == 0 && switching.get(index)) {
                 switchOnly = true;
+                if (standstills != null && standstills.isStandstill(packing.unpack(block, index))) {
+                    standstills = null;
+                    report(Goal.Kind.STANDSTILL, 0, index);
+                }
             } else if (block.edges()[index] == 0 && !deadlocked) {
                 deadlocked = true;
                 report(Goal.Kind.DEADLOCK, 0, index);

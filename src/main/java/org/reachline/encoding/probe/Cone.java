@@ -19,7 +19,7 @@ import org.reachline.warning.InstantTransitions;
  * All of a configuration that can affect one place: the transitions with an arc to or from it, what they take from and
  * test, their drivers, and so on. Callers do not change its sets.
  *
- * <p>Switches are optional, and the rest of the net can hold the cone back only by keeping time from passing. If it
+ * <p>Where no switch is urgent, the rest of the net can hold the cone back only by keeping time from passing. If it
  * cannot do that, every run of the cone alone is also part of a run of the whole. A walk through the cone comes round
  * to an earlier state long before the timers of the whole line up again.
  */
@@ -70,7 +70,7 @@ record Cone(Net net, BitSet places, BitSet transitions) {
         Transition whole = net.transition(index);
         if (!transitions.get(index)) {
             return new Transition(
-                    whole.name(), List.of(), List.of(), List.of(), List.of(List.of()), false, whole.location());
+                    whole.name(), List.of(), List.of(), List.of(), List.of(List.of()), false, false, whole.location());
         }
         return new Transition(
                 whole.name(),
@@ -79,6 +79,7 @@ record Cone(Net net, BitSet places, BitSet transitions) {
                 whole.tests(),
                 whole.triggers(),
                 whole.needsAllTriggers(),
+                whole.anytime(),
                 whole.location());
     }
 

@@ -108,7 +108,7 @@ public final class Probe {
         for (Gain gain : largestGains()) {
             State peak = gain.peak();
             Cone cone = Cone.of(nets.get(peak.configuration()), gain.place());
-            if (tried.add(cone) && cone.runsFreely()) {
+            if (!nets.hasUrgentSwitch(peak.configuration()) && tried.add(cone) && cone.runsFreely()) {
                 new Probe(cone.alone()).roam(List.of(new State(0, peak.marking(), peak.clocks())), work);
             }
         }

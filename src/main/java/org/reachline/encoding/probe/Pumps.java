@@ -111,7 +111,8 @@ final class Pumps {
             }
         }
         for (int index : nets.switchesFrom(configuration)) {
-            if (nets.switchAt(index).target() != Switch.OUTSIDE) {
+            if (nets.switchAt(index).target() != Switch.OUTSIDE
+                    || nets.switchAt(index).urgent()) {
                 nets.switchAt(index).guard().comparisons().forEach(comparison -> {
                     raise(limits, comparison.left(), comparison.right());
                     raise(limits, comparison.right(), comparison.left());

@@ -91,6 +91,7 @@ final class TransitionNode {
                 allTests,
                 List.of(),
                 false,
+                false,
                 location);
     }
 }

@@ -24,6 +24,7 @@ public sealed interface Declaration {
     record Configuration(Name name, @Nullable Name base, List<Member> members) implements Declaration {}
 
     /** A switch; without {@code when}, its guard is an empty conjunction. */
-    record Switch(Name name, Name source, Name target, Expression guard, boolean keepsAll, List<Name> kept)
+    record Switch(
+            Name name, Name source, Name target, Expression guard, boolean keepsAll, List<Name> kept, boolean urgent)
             implements Declaration {}
 }

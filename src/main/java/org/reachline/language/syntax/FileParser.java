@@ -2,6 +2,7 @@ package org.reachline.language.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Location;
 
 /** Parses one file. Throws {@link ModelException} at the first fault. */
@@ -23,8 +24,22 @@ public final class FileParser {
 
     private Declaration declaration() {
         Location start = tokens.location();
+        if (tokens.at("property")) {
+            throw new ModelException(
+                    start,
+                    "a model's own properties (CTL, 'live' and 'leads to') are not supported; write an invariant");
+        }
         String keyword = tokens.expect(
-                "import", "module", "configuration", "switch", "initial", "firing", "timing", "constant", "allow");
+                "import",
+                "module",
+                "configuration",
+                "switch",
+                "urgent",
+                "initial",
+                "firing",
+                "timing",
+                "constant",
+                "allow");
         return switch (keyword) {
             case "import" -> new Declaration.Import(tokens.string());
             case "module" -> module();
@@ -33,7 +48,11 @@ public final class FileParser {
                         tokens.name(),
                         tokens.accept("extends") ? tokens.name() : null,
                         new MemberParser(tokens).configurationBody());
-            case "switch" -> change();
+            case "switch" -> change(false);
+            case "urgent" -> {
+                tokens.expect("switch");
+                yield change(true);
+            }
             case "constant" -> constant();
             case "allow" -> new Declaration.Allow(tokens.name());
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
@@ -53,7 +72,7 @@ public final class FileParser {
         return new Declaration.ModuleType(name, members);
     }
 
-    private Declaration change() {
+    private Declaration change(boolean urgent) {
         Name name = tokens.name();
         tokens.expect(":");
         Name source = tokens.name();
@@ -64,6 +83,6 @@ public final class FileParser {
         boolean keeps = tokens.accept("keep");
         boolean keepsAll = keeps && tokens.accept("all");
         List<Name> kept = keeps && !keepsAll ? tokens.separated(",", tokens::name) : List.of();
-        return new Declaration.Switch(name, source, target, guard, keepsAll, kept);
+        return new Declaration.Switch(name, source, target, guard, keepsAll, kept, urgent);
     }
 }

@@ -40,7 +40,13 @@ public sealed interface Member {
 
     /** A transition; {@code triggers} are the names after {@code on}. */
     record Transition(
-            Name name, List<Arc> takes, List<Arc> puts, List<Test> tests, List<Name> triggers, boolean needsAllTriggers)
+            Name name,
+            List<Arc> takes,
+            List<Arc> puts,
+            List<Test> tests,
+            List<Name> triggers,
+            boolean needsAllTriggers,
+            boolean anytime)
             implements Named {}
 
     /** An instance of a module. */

@@ -6,7 +6,7 @@ import java.util.List;
 /** Parses what stands between the braces of a module or configuration. */
 record MemberParser(Tokens tokens) {
     List<Member> moduleBody() {
-        return body("input", "output", "place", "transition", "instance", "connect", "invariant", "}");
+        return body("input", "output", "place", "transition", "anytime", "instance", "connect", "invariant", "}");
     }
 
     List<Member> configurationBody() {
@@ -27,7 +27,11 @@ record MemberParser(Tokens tokens) {
             case "input" -> inputs();
             case "output" -> List.of(output());
             case "place" -> tokens.separated(",", this::place);
-            case "transition" -> List.of(new TransitionParser(tokens).transition());
+            case "transition" -> List.of(new TransitionParser(tokens).transition(false));
+            case "anytime" -> {
+                tokens.expect("transition");
+                yield List.of(new TransitionParser(tokens).transition(true));
+            }
             case "instance" ->
                 List.of(new Member.Instance(
                         nameBefore(":"), tokens.name(), tokens.parenthesized(new NumberParser(tokens)::number)));

@@ -7,7 +7,7 @@ import org.reachline.language.diagnostic.ModelException;
 
 /** Parses a transition, with its arcs and tests. */
 record TransitionParser(Tokens tokens) {
-    Member.Transition transition() {
+    Member.Transition transition(boolean anytime) {
         Name name = tokens.name();
         tokens.expect(":");
         List<Member.Arc> takes = arcs(true);
@@ -18,8 +18,12 @@ record TransitionParser(Tokens tokens) {
             throw new ModelException(
                     tokens.location(), "tests are joined only by 'and'; for 'or', write two transitions");
         }
+        if (anytime && tokens.at("on")) {
+            throw new ModelException(
+                    tokens.location(), "an 'anytime' transition is spontaneous, so it cannot have 'on'");
+        }
         if (!tokens.accept("on")) {
-            return new Member.Transition(name, takes, puts, tests, List.of(), false);
+            return new Member.Transition(name, takes, puts, tests, List.of(), false, anytime);
         }
         List<Name> triggers = new ArrayList<>(List.of(tokens.name()));
         boolean needsAll = tokens.at("and");
@@ -32,7 +36,7 @@ record TransitionParser(Tokens tokens) {
         if (tokens.at("when")) {
             throw new ModelException(tokens.location(), "'when' must come before 'on'");
         }
-        return new Member.Transition(name, takes, puts, tests, triggers, needsAll);
+        return new Member.Transition(name, takes, puts, tests, triggers, needsAll, false);
     }
 
     Member.Test test() {

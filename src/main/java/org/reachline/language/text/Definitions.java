@@ -102,7 +102,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside) {
         String kept = change.keepsAll()
                 ? "all"
                 : change.kept().stream().map(Name::text).sorted().collect(joining(", "));
-        return " : " + change.source().text() + " -> " + change.target().text()
+        return (change.urgent() ? " (urgent)" : "") + " : " + change.source().text() + " -> "
+                + change.target().text()
                 + (guard.isEmpty() ? "" : " when " + guard)
                 + (kept.isEmpty() ? "" : " keep " + kept);
     }

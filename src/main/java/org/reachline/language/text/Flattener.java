@@ -62,6 +62,7 @@ final class Flattener {
                 transform(declared.tests(), test -> signals.test(scope, test)),
                 transform(declared.triggers(), name -> signals.drivers(scope, new Reference(List.of(name)))),
                 declared.needsAllTriggers(),
+                declared.anytime(),
                 declared.name().location());
     }
 

@@ -85,7 +85,8 @@ final class MemberText {
     }
 
     private String transition(Member.Transition transition) {
-        return (" : " + sorted(transition.takes(), this::arc, " + ")).stripTrailing()
+        return (transition.anytime() ? " (anytime)" : "")
+                + (" : " + sorted(transition.takes(), this::arc, " + ")).stripTrailing()
                 + (" -> " + sorted(transition.puts(), this::arc, " + ")).stripTrailing()
                 + unless(" when ", " when " + sorted(transition.tests(), this::test, " and "))
                 + unless(

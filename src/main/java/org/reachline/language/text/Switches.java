@@ -18,10 +18,11 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
         List<Switch.KeptPlace> places = new ArrayList<>();
         for (Name instance : keptInstances(declared, source, target)) {
             Scope from = source.child(instance);
+            boolean keepsClocks = alike(from, target.child(instance));
             int shift = target.child(instance).firstPlace - from.firstPlace;
             budget.spend(from.endPlace - from.firstPlace, declared.name().location());
             for (int place = from.firstPlace; place < from.endPlace; place++) {
-                places.add(new Switch.KeptPlace(place, place + shift));
+                places.add(new Switch.KeptPlace(place, place + shift, keepsClocks));
             }
         }
         if (declared.keepsAll()) {
@@ -34,6 +35,8 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
                 new Formulas(source).flatten(declared.guard()),
                 places,
                 declared.keepsAll(),
+                declared.urgent(),
+                false,
                 declared.name().location());
     }
 
@@ -47,9 +50,16 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
         Namespace<Name> kept = new Namespace<>("instance");
         for (Name name : declared.kept()) {
             kept.declare(name, name);
-            if (!alike(instanceToKeep(source, name), instanceToKeep(target, name))) {
-                throw name.error("cannot keep %s: its module or arguments differ between %s and %s"
+            Scope from = instanceToKeep(source, name);
+            Scope to = instanceToKeep(target, name);
+            if (!from.block.equals(to.block)) {
+                throw name.error("cannot keep %s: its module differs between %s and %s"
                         .formatted(name, source.name, target.name));
+            }
+            if (!alike(from, to) && !UntimedNumbers.of(from).equals(UntimedNumbers.of(to))) {
+                throw name.error(
+                        "cannot keep %s: its arguments differ between %s and %s, and change more than its intervals"
+                                .formatted(name, source.name, target.name));
             }
         }
         return kept.values();

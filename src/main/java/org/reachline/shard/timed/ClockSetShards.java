@@ -25,6 +25,7 @@ import org.reachline.symbolic.Layout;
 import org.reachline.symbolic.MarkingKeys;
 import org.reachline.symbolic.MarkingStore;
 import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StandstillFinder;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -55,6 +56,7 @@ final class ClockSetShards implements Shards {
     private final EdgeSampler sampler = new EdgeSampler();
     private final EdgeCensus census;
     private final GrowthWatch growth;
+    private final StandstillFinder standstills;
     private final long[] states;
     private final Set<Goal> goalsMet = new HashSet<>();
     private final List<Sighting> sightings = new ArrayList<>();
@@ -68,6 +70,7 @@ final class ClockSetShards implements Shards {
     private ShardFunction function;
     private int self;
     private int lastCounted = NONE;
+    private boolean seeksStandstill;
 
     ClockSetShards(MarkingKeys keys, MemoryPool pool, Portions portions) {
         this.portions = portions;
@@ -85,6 +88,8 @@ final class ClockSetShards implements Shards {
         outbox = new Outbox(graph, markings, portions.batchBytes(), this::release);
         census = new EdgeCensus(graph);
         growth = new GrowthWatch(graph);
+        standstills = new StandstillFinder(graph);
+        seeksStandstill = keys.nets().task().seeksStandstill();
         function = new ShardFunction(keys, map.function());
     }
 
@@ -265,6 +270,13 @@ final class ClockSetShards implements Shards {
             if (markings.visited(marking) != EMPTY) {
                 examine(marking, markings.visited(marking));
                 census.add(key.getInt(0), moves, markings.visited(marking));
+                if (seeksStandstill
+                        && standstills
+                                .find(key, markings.layout(marking), moves, markings.visited(marking))
+                                .isPresent()) {
+                    seeksStandstill = false;
+                    sight(new Goal(Goal.Kind.STANDSTILL, key.getInt(0), 0));
+                }
             }
         }
         return Optional.empty();

@@ -1,0 +1,145 @@
+package org.reachline.compose;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
+
+/**
+ * Finds the states of a task that are no deadlocks, and from which no path leads to a step. Use once.
+ *
+ * <p>A path to a target ends in any state that waits into one of its moments. So the target leaves out the moments that
+ * a state passes after it has missed a way out.
+ */
+final class Standstills {
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final Reachability reachability;
+
+    /** For each configuration, the moments from which no way to a step is known. They only shrink. */
+    private final List<Forest.Root> idle;
+
+    /** Those that were taken out of {@link #idle}. */
+    private final List<Forest.Root> escaped;
+
+    private Standstills(SymbolicTask task, Reachability reachability) {
+        this.task = task;
+        this.reachability = reachability;
+        forest = task.forest;
+        idle = task.holdEach(_ -> Forest.EMPTY);
+        escaped = task.holdEach(_ -> Forest.EMPTY);
+    }
+
+    /** Returns the target for the standstills of one configuration, if the task has any. */
+    static Optional<Target> of(SymbolicTask task, Reachability reachability) {
+        Standstills standstills = new Standstills(task, reachability);
+        try {
+            return standstills.find();
+        } finally {
+            standstills.idle.forEach(Forest.Root::close);
+            standstills.escaped.forEach(Forest.Root::close);
+        }
+    }
+
+    private Optional<Target> find() {
+        if (task.modes.stream().allMatch(mode -> withOpenSwitch(mode, stuck(mode)) == Forest.EMPTY)) {
+            return Optional.empty();
+        }
+        task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, stuck(mode))));
+        boolean shrank = true;
+        while (shrank) {
+            shrank = false;
+            for (Passage passage : task.passages) {
+                shrank |= removeEscapes(passage);
+            }
+        }
+        boolean anyStandstill = false;
+        for (Mode mode : task.modes) {
+            if (stillWithSwitch(mode) != Forest.EMPTY) {
+                Forest.Root sure = forest.hold(closure(
+                        escaped.get(mode.index()).get(),
+                        moments -> task.images.image(moments, mode.dynamics().tick())));
+                sure.set(forest.difference(stillWithSwitch(mode), sure.get()));
+                if (sure.get() != Forest.EMPTY) {
+                    return Optional.of(new Target(
+                            new Goal(Goal.Kind.STANDSTILL, mode.index(), 0),
+                            moments -> forest.intersection(moments, sure.get())));
+                }
+                sure.close();
+                anyStandstill |= forest.intersection(stillWithSwitch(mode), reachability.states(mode)) != Forest.EMPTY;
+            }
+        }
+        if (anyStandstill) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "composition cannot give the path to this model's standstill; use --method explore");
+        }
+        return Optional.empty();
+    }
+
+    private int stillWithSwitch(Mode mode) {
+        return withOpenSwitch(mode, idle.get(mode.index()).get());
+    }
+
+    /** Returns the last moments of the states without a step, but for those that a switch takes out to movement. */
+    private int stuck(Mode mode) {
+        int stuck = task.stuck(mode, reachability.moments(mode));
+        for (Passage passage : task.leaving(mode)) {
+            if (leadsToMovement(passage)) {
+                stuck = forest.difference(stuck, task.images.image(stuck, passage.guard()));
+            }
+        }
+        return stuck;
+    }
+
+    private boolean leadsToMovement(Passage passage) {
+        return task.model.switches().get(passage.index()).leadsToMovement();
+    }
+
+    /** Returns whether the switch leads from some idle moments to ones that are not. */
+    private boolean removeEscapes(Passage passage) {
+        if (passage.carry().isEmpty()) {
+            return false;
+        }
+        Forest.Root source = idle.get(passage.source());
+        int moving = forest.difference(
+                task.cross(passage, source.get()), idle.get(passage.target()).get());
+        if (moving == Forest.EMPTY) {
+            return false;
+        }
+        int escaping = waitingInto(task.modes.get(passage.source()), task.uncross(passage, source.get(), moving));
+        source.set(forest.difference(source.get(), escaping));
+        escaped.get(passage.source()).add(escaping);
+        return true;
+    }
+
+    /** Returns some moments, and all those that wait into them. It may tidy the forest. */
+    private int waitingInto(Mode mode, int ends) {
+        return closure(
+                ends,
+                later -> task.images.sources(
+                        reachability.moments(mode), mode.dynamics().tick(), later));
+    }
+
+    private int closure(int start, IntUnaryOperator neighbours) {
+        try (Forest.Root found = forest.hold(start);
+                Forest.Root latest = forest.hold(start)) {
+            while (latest.get() != Forest.EMPTY) {
+                latest.set(forest.difference(neighbours.applyAsInt(latest.get()), found.get()));
+                found.add(latest.get());
+                forest.tidy();
+            }
+            return found.get();
+        }
+    }
+
+    private int withOpenSwitch(Mode mode, int moments) {
+        int open = Forest.EMPTY;
+        for (Passage passage : task.leaving(mode)) {
+            open = forest.union(open, task.images.image(moments, passage.guard()));
+        }
+        return open;
+    }
+}

@@ -1,0 +1,150 @@
+package org.reachline.interpreter;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.task.NoVerdictException;
+
+/**
+ * Decides, exactly and for one state at a time, whether the line can ever move by itself again: whether some path of
+ * switches and {@code anytime} steps leads to a step with a transition that falls due. It remembers recent answers. One
+ * thread uses it at a time.
+ *
+ * <p>Its methods throw {@link NoVerdictException} if those paths are too many to follow.
+ */
+public final class StandstillSearch {
+    private static final long WORK_OF_A_SEARCH = 200_000_000;
+    private static final long REMEMBERED_BYTES = 4 << 20;
+    private static final int BYTES_OF_A_STATE = 128;
+    private static final int BYTES_OF_A_PLACE = Integer.BYTES + Long.BYTES;
+    /** A state that a search holds costs this much work for each byte, which limits its memory. */
+    private static final int WORK_OF_A_BYTE = 4;
+
+    private final Model model;
+    private final Interpreter interpreter;
+    private final Map<State, Boolean> known = new HashMap<>();
+    private long knownBytes;
+
+    public StandstillSearch(Model model, Interpreter interpreter) {
+        this.model = model;
+        this.interpreter = interpreter;
+    }
+
+    public StandstillSearch(Model model) {
+        this(model, new Interpreter(model));
+    }
+
+    /** Returns the failure of a check that cannot settle the question. */
+    public static NoVerdictException undecided() {
+        return new NoVerdictException(
+                NoVerdictException.Reason.OVER_BUDGET,
+                "too many states have only switches and anytime steps to judge no_standstill;"
+                        + " write 'allow no_standstill' to check the rest");
+    }
+
+    /** Whether a state is no deadlock, and yet the line never moves by itself again. */
+    public boolean isStandstill(State state) {
+        return !interpreter.isDeadlock(state) && !canMove(state);
+    }
+
+    /** Whether some path from a state fires a transition that falls due. */
+    public boolean canMove(State state) {
+        if (knownBytes > REMEMBERED_BYTES) {
+            known.clear();
+            knownBytes = 0;
+        }
+        Boolean answer = known.get(state);
+        if (answer != null) {
+            return answer;
+        }
+        try {
+            return interpreter.movesByItself(state) || (!isBlockedInEveryMode(state) && findsMovement(state));
+        } catch (NoVerdictException failure) {
+            throw failure.reason() == NoVerdictException.Reason.OVER_BUDGET ? undecided() : failure;
+        }
+    }
+
+    /**
+     * Settles most standstills without looking at any wait, however long the timers are: a switch after a wait leads to
+     * the same marking as one at once, with later clocks.
+     */
+    private boolean isBlockedInEveryMode(State start) {
+        SearchBudget budget = new SearchBudget(WORK_OF_A_SEARCH);
+        Set<State> seen = new HashSet<>(List.of(start));
+        Queue<State> pending = new ArrayDeque<>(seen);
+        while (!pending.isEmpty()) {
+            State state = pending.remove();
+            budget.spend(WORK_OF_A_BYTE * bytesOf(state));
+            if (!interpreter.isBlockedForGood(state)) {
+                return false;
+            }
+            for (int index : interpreter.openSwitches(state)) {
+                Move change = new Move.Reconfigure(0, index);
+                if (leadsToMovement(change)) {
+                    return false;
+                }
+                interpreter
+                        .follow(state, change)
+                        .filter(target -> target.configuration() != Switch.OUTSIDE && seen.add(target))
+                        .ifPresent(pending::add);
+            }
+        }
+        seen.forEach(state -> remember(state, false));
+        return true;
+    }
+
+    /** Searches breadth first. Only states that do not move by themselves are expanded. */
+    private boolean findsMovement(State start) {
+        SearchBudget budget = new SearchBudget(WORK_OF_A_SEARCH);
+        Map<State, @Nullable State> parents = new HashMap<>();
+        parents.put(start, null);
+        Queue<State> pending = new ArrayDeque<>(List.of(start));
+        while (!pending.isEmpty()) {
+            State state = pending.remove();
+            boolean found = interpreter.within(budget).anyEdge(state, edge -> {
+                if (edge.leadsOutside()) {
+                    return leadsToMovement(edge.move());
+                }
+                Boolean answer = known.get(edge.target());
+                if (answer != null || parents.containsKey(edge.target())) {
+                    return answer != null && answer;
+                }
+                budget.spend(WORK_OF_A_BYTE * bytesOf(edge.target()));
+                parents.put(edge.target(), state);
+                pending.add(edge.target());
+                return interpreter.movesByItself(edge.target());
+            });
+            if (found) {
+                for (State onPath = state; onPath != null; onPath = parents.get(onPath)) {
+                    remember(onPath, true);
+                }
+                return true;
+            }
+        }
+        parents.keySet().forEach(state -> remember(state, false));
+        return false;
+    }
+
+    private boolean leadsToMovement(Move move) {
+        return move instanceof Move.Reconfigure change
+                && model.switches().get(change.switchIndex()).leadsToMovement();
+    }
+
+    private void remember(State state, boolean canMove) {
+        known.put(state, canMove);
+        knownBytes += bytesOf(state);
+    }
+
+    private static long bytesOf(State state) {
+        return BYTES_OF_A_STATE + (long) BYTES_OF_A_PLACE * state.marking().length;
+    }
+}

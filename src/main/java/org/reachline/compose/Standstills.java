@@ -1,7 +1,7 @@
 package org.reachline.compose;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.task.Goal;
@@ -32,8 +32,8 @@ final class Standstills {
         escaped = task.holdEach(_ -> Forest.EMPTY);
     }
 
-    /** Returns the target for the standstills of one configuration, if the task has any. */
-    static Optional<Target> of(SymbolicTask task, Reachability reachability) {
+    /** Returns a target for each configuration that has a standstill to which a path can be given. */
+    static List<Target> of(SymbolicTask task, Reachability reachability) {
         Standstills standstills = new Standstills(task, reachability);
         try {
             return standstills.find();
@@ -43,9 +43,9 @@ final class Standstills {
         }
     }
 
-    private Optional<Target> find() {
+    private List<Target> find() {
         if (task.modes.stream().allMatch(mode -> withOpenSwitch(mode, stuck(mode)) == Forest.EMPTY)) {
-            return Optional.empty();
+            return List.of();
         }
         task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, stuck(mode))));
         boolean shrank = true;
@@ -55,6 +55,7 @@ final class Standstills {
                 shrank |= removeEscapes(passage);
             }
         }
+        List<Target> targets = new ArrayList<>();
         boolean anyStandstill = false;
         for (Mode mode : task.modes) {
             if (stillWithSwitch(mode) != Forest.EMPTY) {
@@ -63,20 +64,22 @@ final class Standstills {
                         moments -> task.images.image(moments, mode.dynamics().tick())));
                 sure.set(forest.difference(stillWithSwitch(mode), sure.get()));
                 if (sure.get() != Forest.EMPTY) {
-                    return Optional.of(new Target(
+                    targets.add(new Target(
                             new Goal(Goal.Kind.STANDSTILL, mode.index(), 0),
                             moments -> forest.intersection(moments, sure.get())));
+                } else {
+                    sure.close();
+                    anyStandstill |=
+                            forest.intersection(stillWithSwitch(mode), reachability.states(mode)) != Forest.EMPTY;
                 }
-                sure.close();
-                anyStandstill |= forest.intersection(stillWithSwitch(mode), reachability.states(mode)) != Forest.EMPTY;
             }
         }
-        if (anyStandstill) {
+        if (anyStandstill && targets.isEmpty()) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "composition cannot give the path to this model's standstill; use --method explore");
         }
-        return Optional.empty();
+        return targets;
     }
 
     private int stillWithSwitch(Mode mode) {

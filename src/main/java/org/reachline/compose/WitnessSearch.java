@@ -65,7 +65,7 @@ final class WitnessSearch {
             }
         }
         if (task.seeksStandstill) {
-            Standstills.of(task, reachability).ifPresent(this::addIfReachable);
+            Standstills.of(task, reachability).forEach(this::addIfReachable);
         }
     }
 

@@ -12,7 +12,7 @@ public record Goal(Kind kind, int configuration, int index) {
         EXIT,
         /**
          * The state is no deadlock, yet no path from it fires a transition that falls due. The index is 0. An engine
-         * gives a path to at least one such state of a task, not to one in each configuration.
+         * gives a path to at least one such state of a task, but perhaps not to one in each configuration.
          */
         STANDSTILL
     }

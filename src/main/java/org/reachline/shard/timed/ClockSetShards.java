@@ -70,7 +70,6 @@ final class ClockSetShards implements Shards {
     private ShardFunction function;
     private int self;
     private int lastCounted = NONE;
-    private boolean seeksStandstill;
 
     ClockSetShards(MarkingKeys keys, MemoryPool pool, Portions portions) {
         this.portions = portions;
@@ -89,7 +88,7 @@ final class ClockSetShards implements Shards {
         census = new EdgeCensus(graph);
         growth = new GrowthWatch(graph);
         standstills = new StandstillFinder(graph);
-        seeksStandstill = keys.nets().task().seeksStandstill();
+
         function = new ShardFunction(keys, map.function());
     }
 
@@ -270,16 +269,20 @@ final class ClockSetShards implements Shards {
             if (markings.visited(marking) != EMPTY) {
                 examine(marking, markings.visited(marking));
                 census.add(key.getInt(0), moves, markings.visited(marking));
-                if (seeksStandstill
-                        && standstills
-                                .find(key, markings.layout(marking), moves, markings.visited(marking))
-                                .isPresent()) {
-                    seeksStandstill = false;
-                    sight(new Goal(Goal.Kind.STANDSTILL, key.getInt(0), 0));
-                }
+                seekStandstill(marking);
             }
         }
         return Optional.empty();
+    }
+
+    /** The marking's key and moves are read. */
+    private void seekStandstill(int marking) {
+        Goal goal = new Goal(Goal.Kind.STANDSTILL, key.getInt(0), 0);
+        if (graph.keys().nets().task().seeksStandstill() && !goalsMet.contains(goal)) {
+            standstills
+                    .find(key, markings.layout(marking), moves, markings.visited(marking))
+                    .ifPresent(_ -> sight(goal));
+        }
     }
 
     @Override

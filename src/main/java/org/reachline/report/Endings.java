@@ -53,8 +53,12 @@ public final class Endings {
     }
 
     private static List<String> waits(Model model, State end) {
-        return suspectsAtDeadlock(model, end).stream()
-                .flatMap(suspect -> suspect.reasons().stream().map(reason -> suspect.module() + ": " + reason))
+        List<Suspect> suspects = suspectsAtDeadlock(model, end);
+        boolean telling = !suspects.stream().allMatch(Suspect::cause);
+        return suspects.stream()
+                .flatMap(suspect -> suspect.reasons().stream()
+                        .map(reason -> suspect.module() + ": " + reason
+                                + (telling && suspect.cause() ? "  <- likely cause" : "")))
                 .toList();
     }
 
@@ -74,12 +78,13 @@ public final class Endings {
     /** Returns the modules that wait, the likeliest cause first. */
     static List<Suspect> suspectsAtDeadlock(Model model, State end) {
         return Standstill.at(model, end).stream()
-                .sorted(Comparator.comparing(Standstill::role))
+                .sorted(Comparator.comparing(Standstill::cause).reversed().thenComparing(Standstill::role))
                 .map(waiting -> new Suspect(
                         waiting.instance(),
                         waiting.reasons().stream()
                                 .map(reason -> within(waiting.instance(), reason))
-                                .toList()))
+                                .toList(),
+                        waiting.cause()))
                 .toList();
     }
 

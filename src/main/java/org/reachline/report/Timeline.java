@@ -47,7 +47,7 @@ public record Timeline(String title, List<Moment> moments, List<String> ending, 
                 .filter(invariant -> invariant.name().equals(counterexample.invariant()))
                 .flatMap(invariant -> invariant.formula().places())
                 .map(place -> new Suspect(
-                        owners.split(last.places().get(place).name()).module(), List.of()))
+                        owners.split(last.places().get(place).name()).module(), List.of(), false))
                 .distinct()
                 .toList();
     }

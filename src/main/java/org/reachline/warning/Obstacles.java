@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.State;
@@ -39,6 +40,21 @@ record Obstacles(Configuration configuration, State state) {
     boolean isDeadEnd(Instance instance) {
         return instance.places().stream().anyMatch(place -> state.marking()[place] > 0)
                 && nearest(instance).stream().allMatch(this::isHopeless);
+    }
+
+    /** Returns the places whose tests fail, for the transitions that {@link #of} explains. */
+    Stream<Integer> awaitedPlaces(Instance instance) {
+        return nearest(instance).stream()
+                .flatMap(transition -> transition.tests().stream())
+                .filter(test -> !test.holds(state.marking()))
+                .map(Transition.Test::place);
+    }
+
+    /** Returns the drivers of the transitions that {@link #of} explains. */
+    Stream<Integer> awaitedDrivers(Instance instance) {
+        return nearest(instance).stream()
+                .flatMap(transition -> transition.triggers().stream())
+                .flatMap(List::stream);
     }
 
     private boolean isHopeless(Transition transition) {

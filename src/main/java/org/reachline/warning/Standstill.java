@@ -1,14 +1,21 @@
 package org.reachline.warning;
 
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 
-/** Why one basic instance cannot move: a sentence for each of its transitions that comes nearest to firing. */
-public record Standstill(String instance, List<String> reasons, Role role) {
+/**
+ * Why one basic instance cannot move: a sentence for each of its transitions that comes nearest to firing.
+ *
+ * @param cause whether the chains of waiting end at it, and at no instance with a likelier role
+ */
+public record Standstill(String instance, List<String> reasons, Role role, boolean cause) {
     /** An instance's part in a deadlock, from the likeliest cause to the least likely. */
     public enum Role {
         /** Nothing that the others do could move it. */
@@ -23,13 +30,26 @@ public record Standstill(String instance, List<String> reasons, Role role) {
     public static List<Standstill> at(Model model, State state) {
         Configuration configuration = model.configurations().get(state.configuration());
         Obstacles obstacles = new Obstacles(configuration, state);
-        return configuration.instances().stream()
+        List<Instance> instances = configuration.instances().stream()
                 .flatMap(Standstill::withDescendants)
                 .filter(instance -> !instance.transitions().isEmpty())
-                .map(instance -> new Standstill(
-                        instance.path().isEmpty() ? instance.module() : instance.path(),
-                        obstacles.of(instance),
-                        role(instance, obstacles)))
+                .toList();
+        List<Role> roles =
+                instances.stream().map(instance -> role(instance, obstacles)).toList();
+        BitSet ends = WaitGraph.ends(instances, obstacles);
+        Role likeliest = ends.stream()
+                .mapToObj(roles::get)
+                .min(Comparator.naturalOrder())
+                .orElse(Role.AT_REST);
+        return IntStream.range(0, instances.size())
+                .mapToObj(index -> {
+                    Instance instance = instances.get(index);
+                    return new Standstill(
+                            instance.path().isEmpty() ? instance.module() : instance.path(),
+                            obstacles.of(instance),
+                            roles.get(index),
+                            ends.get(index) && roles.get(index) == likeliest);
+                })
                 .toList();
     }
 

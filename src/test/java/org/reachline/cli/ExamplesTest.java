@@ -28,7 +28,9 @@ class ExamplesTest {
         "mutex.pnml, 0, 2, 2",
         "cell/eager.tnces, 1, 9, 11",
         "cell/patient.tnces, 0, 7, 9",
-        "cell/worn.tnces, 0, 22, 53"
+        "cell/worn.tnces, 0, 22, 53",
+        "cell/jammed.tnces, 1, 34, 100",
+        "cell/blunt.tnces, 0, 36, 69"
     })
     void eachExampleHasItsAnswer(String example, int exitCode, int states, int edges) {
         assertThat(Run.of("check", "examples/" + example, "--data", folder)

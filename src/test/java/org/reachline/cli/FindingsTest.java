@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,8 +42,79 @@ final class FindingsTest {
             configuration C { instance p : Press }
             """;
 
+    private static final String GATE = """
+            module Gate { place idle = 1, passing, rejecting, ejector_home
+              transition good : idle[2, 3] -> passing  transition bad : idle[2, 3] -> rejecting
+              transition pass : passing[4, inf] -> idle
+              transition reject : rejecting[%d, inf] -> idle when ejector_home }
+            module Feeder { place empty = 1, full  transition fill : empty[1, inf] -> full }
+            configuration Light { instance gate : Gate }
+            configuration High extends Light { }
+            configuration Fed extends Light { instance feeder : Feeder }
+            configuration Off { }
+            initial Light
+            %s
+            """;
+
     @TempDir
     Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--method=auto", "--method=compose", "--no-reuse"})
+    void aJamThatCanStillBeSwitchedFailsWithATraceThatReplays(String method) throws IOException {
+        String text = GATE.formatted(4, "switch up : Light -> High keep gate  switch down : High -> Light keep gate");
+        Path traces = folder.resolve("traces");
+
+        JsonNode result = json(1, text, method, "--traces=" + traces);
+
+        assertThat(result.get("deadlock").asBoolean()).isFalse();
+        assertThat(result.at("/properties/0/name").asText()).isEqualTo("no_standstill");
+        assertThat(result.at("/properties/0/counterexample/trace/0/fire/0").asText())
+                .isEqualTo("gate.bad");
+        assertThat(json(1, text, method).get("properties")).isEqualTo(result.get("properties"));
+        assertThat(json(1, text, method, "--fail-fast")
+                        .at("/counterexample/property")
+                        .asText())
+                .isEqualTo("no_standstill");
+        try (Stream<Path> files = Files.list(traces)) {
+            Path trace = files.findAny().orElseThrow();
+            assertThat(Run.of("replay", folder.resolve("model.tnces"), trace)
+                            .expect(0)
+                            .out())
+                    .contains("gate: reject waits for a token in gate.ejector_home");
+            Files.writeString(trace, Files.readString(trace).replace("gate.bad", "gate.good"));
+            assertThat(Run.of("replay", folder.resolve("model.tnces"), trace)
+                            .expect(1)
+                            .out())
+                    .contains("no standstill");
+        }
+        check(text + "allow no_standstill", method, "--fail-fast").expect(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "switch reset : Light -> High  switch back : High -> Light, true",
+        "switch feed : Light -> Fed keep gate  switch stop : Fed -> Light keep gate, true",
+        "switch stop : Light -> Off, false",
+        "switch stop : Light -> Off  switch idle : Off -> Off, false",
+        "switch stop : Light -> Off  switch start : Off -> Light, true"
+    })
+    void aStandstillIsJudgedAcrossTasks(String switches, boolean holds) throws IOException {
+        for (String method : List.of("--method=compose", "--no-reuse")) {
+            assertThat(json(holds ? 0 : 1, GATE.formatted(4, switches), method)
+                            .at("/properties/0/holds")
+                            .asBoolean())
+                    .isEqualTo(holds);
+        }
+    }
+
+    @Test
+    void aLongTimerDoesNotHideAStandstill() throws IOException {
+        String text = GATE.formatted(60_000, "switch again : Light -> Light when gate.rejecting keep gate");
+
+        assertThat(json(1, text, "--no-reuse").at("/properties/0/holds").asBoolean())
+                .isFalse();
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"--method=compose", "--no-reuse"})

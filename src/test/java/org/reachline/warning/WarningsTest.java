@@ -113,11 +113,13 @@ class WarningsTest {
                 .end();
         assertThat(Standstill.at(model, end))
                 .containsExactly(
-                        new Standstill("ctl", List.of("no transition takes from ctl.worn"), Standstill.Role.DEAD_END),
+                        new Standstill(
+                                "ctl", List.of("no transition takes from ctl.worn"), Standstill.Role.DEAD_END, true),
                         new Standstill(
                                 "cyl",
                                 List.of("cyl.back waits for an event from ctl.release"),
-                                Standstill.Role.UNDER_WAY));
+                                Standstill.Role.UNDER_WAY,
+                                false));
     }
 
     @Test

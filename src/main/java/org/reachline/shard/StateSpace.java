@@ -18,6 +18,12 @@ public interface StateSpace {
     }
 
     /**
+     * Spends a little effort on a proof that the task is unbounded, unless choosing an encoding does. Throws {@link
+     * org.reachline.task.NoVerdictException} if it finds one.
+     */
+    default void refuseIfUnbounded() {}
+
+    /**
      * Returns the encoding with which the search starts again, after a successor of {@code source} has outgrown one.
      * Throws {@link org.reachline.task.NoVerdictException} if a place overflows or the task is found to be unbounded.
      */

@@ -1,6 +1,7 @@
 package org.reachline.shard.timed;
 
 import java.util.List;
+import org.reachline.encoding.Unboundedness;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Division;
 import org.reachline.shard.Portions;
@@ -31,6 +32,13 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Task task() {
         return keys.nets().task();
+    }
+
+    @Override
+    public void refuseIfUnbounded() {
+        Unboundedness.check(
+                keys.nets(),
+                task().entries().stream().map(keys.nets()::declared).toList());
     }
 
     @Override

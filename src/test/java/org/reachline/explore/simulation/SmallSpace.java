@@ -44,6 +44,11 @@ record SmallSpace(StateSpace real, int markingsPerOwner) implements StateSpace {
     }
 
     @Override
+    public void refuseIfUnbounded() {
+        real.refuseIfUnbounded();
+    }
+
+    @Override
     public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
         return real.newShards(encoding, memory, seed);
     }

@@ -16,7 +16,7 @@ import org.reachline.semantics.Nets;
 
 /**
  * The order of each configuration's places in a marking's key, which is also that of their clocks in a diagram. Timed
- * places come first. Instances that signal each other stand close, and places that a switch keeps have the same order
+ * places come first, and those of much shorter timers before the others. Instances that signal each other stand close, and places that a switch keeps have the same order
  * on both sides of it. It depends only on the task. Immutable.
  */
 public final class PlaceOrder {
@@ -45,6 +45,7 @@ public final class PlaceOrder {
                 .toArray();
         int[] instanceOfClass = instancesOfClasses(nets);
         int[] instanceRanks = Lineup.positions(classes.length, signalGroups(nets, instanceOfClass));
+        int[] magnitudes = magnitudesOfStops(nets, instanceOfClass);
         placesInOrder = new int[nets.size()][];
         positions = new int[nets.size()][];
         for (int index = 0; index < nets.size(); index++) {
@@ -53,7 +54,8 @@ public final class PlaceOrder {
             placesInOrder[configuration] = IntStream.range(0, net.placeCount())
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
-                            .thenComparingInt(place -> instanceRanks[instanceOfClass[classOf(configuration, place)]])
+                            .thenComparingInt(place -> magnitudes[instanceOfClass[classOf(configuration, place)]])
+.thenComparingInt(place -> instanceRanks[instanceOfClass[classOf(configuration, place)]])
                             .thenComparingInt(place -> classOf(configuration, place)))
                     .mapToInt(Integer::intValue)
                     .toArray();
@@ -78,6 +80,20 @@ public final class PlaceOrder {
 
     private int number(int configuration, int place) {
         return firstOfConfiguration[configuration] + place;
+    }
+
+    /** Returns, for each instance, the logarithm to the base 4 of its longest timer. */
+    private int[] magnitudesOfStops(Nets nets, int[] instanceOfClass) {
+        int[] magnitudes = new int[classes.length];
+        for (int configuration = 0; configuration < nets.size(); configuration++) {
+            Net net = nets.get(configuration);
+            for (int place = 0; place < net.placeCount(); place++) {
+                int instance = instanceOfClass[classOf(configuration, place)];
+                int magnitude = (Long.SIZE - 1 - Long.numberOfLeadingZeros(net.stop(place) + 1)) / 2;
+                magnitudes[instance] = Math.max(magnitudes[instance], magnitude);
+            }
+        }
+        return magnitudes;
     }
 
     /** Names the basic instance of each class by the least class in it. */

@@ -38,6 +38,20 @@ public interface Shards extends AutoCloseable {
      */
     boolean expand();
 
+    /** Whether the order of expansion matters so much that all owners should keep in step. */
+    default boolean prefersRounds() {
+        return false;
+    }
+
+    /**
+     * From now on expands only what is pending or is absorbed, and its successors in the same shard. Markings that were
+     * never expanded wait for a round that admits them.
+     */
+    default void beginRound(boolean admit) {}
+
+    /** Goes back to expanding whatever is pending. */
+    default void endRounds() {}
+
     boolean hasOutgoing();
 
     /** Whether so much is outgoing that it should leave now. */

@@ -55,7 +55,7 @@ public final class PlaceOrder {
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
                             .thenComparingInt(place -> magnitudes[instanceOfClass[classOf(configuration, place)]])
-.thenComparingInt(place -> instanceRanks[instanceOfClass[classOf(configuration, place)]])
+                            .thenComparingInt(place -> instanceRanks[instanceOfClass[classOf(configuration, place)]])
                             .thenComparingInt(place -> classOf(configuration, place)))
                     .mapToInt(Integer::intValue)
                     .toArray();

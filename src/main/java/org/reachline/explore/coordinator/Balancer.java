@@ -28,7 +28,7 @@ final class Balancer {
 
     private static final double GROWTH_AT_ONCE = 1.5;
     private static final double BALANCED_UTILISATION = 0.8;
-    private static final double LEAST_GAIN = Double.parseDouble(System.getProperty("gain", "1.25"));
+    private static final double LEAST_GAIN = 1.25;
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
@@ -98,7 +98,6 @@ final class Balancer {
 
     /** Returns the next assignment, to some owners, unless the present one is about as good. */
     Optional<Order.Assign> propose(List<Seat> owners, List<Note.Surveyed> surveys, long busyNanos) {
-        LOG.debug("utilisation {}", (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1));
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
         ShardMap map = current.map();
@@ -119,12 +118,6 @@ final class Balancer {
                 && owners.equals(current.owners())
                 && ShardDealer.makespan(division.shares(), speeds, present)
                         < LEAST_GAIN * ShardDealer.makespan(division.shares(), speeds, dealt);
-        LOG.debug(
-                "same {} places {} makespan {} took {}",
-                sameShards,
-                java.util.BitSet.valueOf(division.function()),
-                ShardDealer.makespan(division.shares(), speeds, dealt),
-                (session.nanoTime() - surveyedNanos) / 1000000);
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(new Order.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));

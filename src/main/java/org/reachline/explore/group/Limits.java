@@ -9,9 +9,5 @@ package org.reachline.explore.group;
  * @param surveyNanos the least time between two looks at the balance of a group
  */
 public record Limits(long creditBytes, int mostDirectOwners, long aloneNanos, long surveyNanos) {
-    public static final Limits DEFAULT = new Limits(
-            8 << 20,
-            Integer.getInteger("direct", 48),
-            Long.getLong("alone", 150) * 1_000_000,
-            Long.getLong("survey", 1000) * 1_000_000);
+    public static final Limits DEFAULT = new Limits(8 << 20, 48, 150 * 1_000_000, 1000 * 1_000_000);
 }

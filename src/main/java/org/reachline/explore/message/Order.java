@@ -28,7 +28,7 @@ public sealed interface Order {
      *
      * @param creditBytes how much the worker may send until the next poll
      */
-    record Poll(Phase phase, long creditBytes) implements Order {}
+    record Poll(Phase phase, long creditBytes, Round round) implements Order {}
 
     /** Notes a sample of this many edges. */
     record Survey(int sampleSize) implements Order {}

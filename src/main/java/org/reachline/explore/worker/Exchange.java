@@ -3,6 +3,7 @@ package org.reachline.explore.worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,16 +18,16 @@ import org.reachline.shard.Shards;
  * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that
  * worker's thread.
  *
- * <p>A message between machines costs far more than its bytes. So batches leave in rounds, which are further apart the
+ * <p>A message between machines costs far more than its bytes. So batches leave in bursts, which are further apart the
  * more links the last one used, and a large group routes them over a grid, so that a worker has about 2√N links.
  */
 final class Exchange {
-    private static final long NANOS_PER_THREAD = Long.getLong("thread", 50) * 1000;
-    private static final long NANOS_PER_PROCESS = Long.getLong("process", 400) * 1000;
-    private static final long NANOS_PER_MACHINE = Long.getLong("machine", 700) * 1000;
+    private static final long NANOS_PER_THREAD = 50 * 1000;
+    private static final long NANOS_PER_PROCESS = 400 * 1000;
+    private static final long NANOS_PER_MACHINE = 700 * 1000;
 
     /** A worker that has other work loses more by sending, and its sets grow while they wait. */
-    private static final int BUSY_FACTOR = Integer.getInteger("busy", 3);
+    private static final int BUSY_FACTOR = 3;
 
     private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
@@ -41,8 +42,8 @@ final class Exchange {
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
-    private long lastRoundNanos;
-    private long roundCostNanos;
+    private long lastBurstNanos;
+    private long burstCostNanos;
 
     /** {@code self} is this worker's index among the owners, or -1. */
     Exchange(Session session, int epoch, List<Seat> owners, int self, BiConsumer<Seat, Message> network) {
@@ -55,7 +56,7 @@ final class Exchange {
                 || owners.stream().allMatch(session::isLocal);
         gridColumns = direct ? owners.size() : (int) Math.ceil(Math.sqrt(owners.size()));
         creditBytes = session.environment().limits().creditBytes();
-        lastRoundNanos = session.nanoTime();
+        lastBurstNanos = session.nanoTime();
     }
 
     int epoch() {
@@ -97,43 +98,47 @@ final class Exchange {
         }
     }
 
-    /** Gives one waiting batch to the shards, and returns false if there was none. */
-    boolean deliver(Shards shards) {
-        Batch batch = arrived.poll();
-        if (batch != null) {
-            shards.absorb(Compression.statesOf(batch));
-            receivedBytes += batch.content().length;
+    /** Gives the shards one waiting batch that was sent in a round or before it, and returns false if there is none. */
+    boolean deliver(Shards shards, int lastRound) {
+        for (Iterator<Batch> batches = arrived.iterator(); batches.hasNext(); ) {
+            Batch batch = batches.next();
+            if (batch.round() <= lastRound) {
+                batches.remove();
+                shards.absorb(Compression.statesOf(batch));
+                receivedBytes += batch.content().length;
+                return true;
+            }
         }
-        return batch != null;
+        return false;
     }
 
-    /** Sends a round if one is due, and returns the nanoseconds until the next is. */
-    long sendIfDue(Shards shards, boolean busy, boolean urgent) {
+    /** Sends a burst if one is due, and returns the nanoseconds until the next is. */
+    long sendIfDue(Shards shards, boolean busy, boolean urgent, int round) {
         boolean own = hasCredit() && shards.hasOutgoing();
         if (!own && byNextHop.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long waitNanos = lastRoundNanos + (busy ? BUSY_FACTOR : 1) * roundCostNanos - session.nanoTime();
+        long waitNanos = lastBurstNanos + (busy ? BUSY_FACTOR : 1) * burstCostNanos - session.nanoTime();
         if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
             return waitNanos;
         }
         if (own) {
-            shards.drain(this::originate);
+            shards.drain((owner, states) -> originate(owner, states, round));
         }
-        roundCostNanos = 0;
+        burstCostNanos = 0;
         byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches));
         byNextHop.clear();
-        lastRoundNanos = session.nanoTime();
+        lastBurstNanos = session.nanoTime();
         return 0;
     }
 
-    private void originate(int owner, byte[] states) {
+    private void originate(int owner, byte[] states, int round) {
         Batch batch = session.sharesMachine(owners.get(owner))
                 ? Compression.plain(owner, states)
                 : Compression.compressed(owner, states);
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
-        route(batch);
+        route(batch.inRound(round));
     }
 
     private void route(Batch batch) {
@@ -155,7 +160,7 @@ final class Exchange {
     }
 
     private void send(Seat hop, List<Batch> batches) {
-        roundCostNanos += session.isLocal(hop)
+        burstCostNanos += session.isLocal(hop)
                 ? NANOS_PER_THREAD
                 : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
         long bytes = 0;

@@ -16,6 +16,7 @@ import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Round;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.graph.OutgrownException;
@@ -30,6 +31,7 @@ final class Owner implements AutoCloseable {
     private final BiConsumer<Seat, Message> network;
     private final Shards shards;
     private final FileSeries log;
+    private final CurrentRound round;
     private final List<Note> notes = new ArrayList<>();
 
     /** Bundles of an epoch that this worker has not yet been told of. */
@@ -52,6 +54,7 @@ final class Owner implements AutoCloseable {
         this.network = network;
         long seed = HashCommon.mix(session.attempt()) + seat.number();
         shards = session.space().newShards(encoding, session.environment().memory(), seed);
+        round = new CurrentRound(session, shards);
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
@@ -72,6 +75,7 @@ final class Owner implements AutoCloseable {
             case Order.Poll poll -> {
                 phase = poll.phase();
                 exchange.grant(poll.creditBytes());
+                round.begin(poll.round());
             }
             case Order.Survey survey -> {
                 notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), unsurveyedNanos));
@@ -97,13 +101,21 @@ final class Owner implements AutoCloseable {
         }
         long startNanos = session.nanoTime();
         boolean busy = work(exchange);
-        long restNanos = exchange.sendIfDue(shards, busy, phase == Order.Phase.HOLD);
+        round.worked(busy);
+        long restNanos = round.expanding() && !shards.outgoingIsLarge()
+                ? 0
+                : exchange.sendIfDue(shards, busy, phase == Order.Phase.HOLD || round.exists(), round.number());
         if (busy || restNanos == 0) {
             long spentNanos = session.nanoTime() - startNanos;
             unreportedNanos += spentNanos;
             unsurveyedNanos += phase == Order.Phase.EXPAND ? spentNanos : 0;
         }
         return busy ? 0 : restNanos;
+    }
+
+    /** Whether the worker's answer must wait until it has done more. */
+    boolean inMidRound() {
+        return round.expanding();
     }
 
     /** What has arrived comes first: it frees the network, and makes the pending sets larger. */
@@ -115,7 +127,7 @@ final class Owner implements AutoCloseable {
             return false;
         }
         shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(0, batch)));
-        if (batches.deliver(shards)) {
+        if (batches.deliver(shards, round.lastDeliverable())) {
             return true;
         }
         if (shards.outgoingIsLarge()) {
@@ -126,7 +138,7 @@ final class Owner implements AutoCloseable {
         }
         return switch (phase) {
             case HOLD -> false;
-            case EXPAND -> !outgrown && expand();
+            case EXPAND -> !outgrown && round.mayExpand() && expand();
             case COUNT -> !counted && owning && count();
         };
     }
@@ -157,6 +169,7 @@ final class Owner implements AutoCloseable {
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),
                 unsettled ? 1 : 0,
+                owning && shards.prefersRounds() ? 1 : 0,
                 // The search must not seem to be over before it has started again.
                 shards.pendingMarkings() + (outgrown ? 1 : 0),
                 shards.states(),
@@ -178,6 +191,7 @@ final class Owner implements AutoCloseable {
         if (self >= 0 || exchange != null) {
             owning = self >= 0;
             phase = Order.Phase.HOLD;
+            round.begin(Round.NONE);
             exchange = new Exchange(session, order.epoch(), order.owners(), self, network);
             shards.assign(order.map(), self);
             early.forEach(requireNonNull(exchange)::accept);

@@ -69,6 +69,7 @@ final class ClockSetShards implements Shards {
     private ShardMap map = new ShardMap(new byte[0], new short[0]);
     private ShardFunction function;
     private int self;
+    private int expandingTag = NO_SHARD;
     private int lastCounted = NONE;
 
     ClockSetShards(MarkingKeys keys, MemoryPool pool, Portions portions) {
@@ -110,7 +111,7 @@ final class ClockSetShards implements Shards {
                 if (owner != self) {
                     outbox.add(owner, marking);
                 } else if (markings.pending(marking) != EMPTY) {
-                    frontier.add(marking, markings.visited(marking) != EMPTY);
+                    frontier.add(marking, markings.visited(marking) != EMPTY, false);
                 }
             }
         }
@@ -141,25 +142,44 @@ final class ClockSetShards implements Shards {
 
     @Override
     public boolean expand() {
-        boolean any = frontier.size() > 0;
-        for (long work = 0; work < portions.work() && frontier.size() > 0; ) {
+        boolean any = frontier.hasNext();
+        for (long work = 0; work < portions.work() && frontier.hasNext(); ) {
             collectIfDue();
             work += visit(frontier.next());
         }
         return any;
     }
 
+    @Override
+    public boolean prefersRounds() {
+        return frontier.gainsByRounds();
+    }
+
+    @Override
+    public void beginRound(boolean admit) {
+        frontier.beginRound(admit);
+    }
+
+    @Override
+    public void endRounds() {
+        frontier.endRounds();
+    }
+
     private int visit(int marking) {
         int wordsBefore = sets.youngWords();
+        boolean expandedBefore = markings.visited(marking) != EMPTY;
         int fresh = markings.visit(marking);
         targets.clear();
         if (fresh != EMPTY) {
             count(marking, sets.size(fresh));
             examine(marking, fresh);
             growth.see(key, markings.layout(marking), fresh);
+            expandingTag = markings.tag(marking);
             graph.expand(key, moves, fresh, offerSuccessors);
+            expandingTag = NO_SHARD;
         }
         int work = WORK_PER_VISIT + sets.youngWords() - wordsBefore;
+        frontier.recordWork(work, expandedBefore);
         sampler.record(marking, targets, work);
         return work;
     }
@@ -183,7 +203,8 @@ final class ClockSetShards implements Shards {
                 outbox.add(owner, marking);
             }
         } else if (markings.pending(marking) == EMPTY) {
-            frontier.add(marking, markings.visited(marking) != EMPTY);
+            boolean fromOtherShard = expandingTag != NO_SHARD && expandingTag != markings.tag(marking);
+            frontier.add(marking, markings.visited(marking) != EMPTY, fromOtherShard);
         }
         markings.offer(marking, layout, set);
         return marking;

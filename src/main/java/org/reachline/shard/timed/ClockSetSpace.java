@@ -15,7 +15,7 @@ import org.reachline.task.Task;
 /** A task's states as markings with sets of clock values. It suits every task, and needs no preparation. Immutable. */
 public final class ClockSetSpace implements StateSpace {
     /** With fewer, an owner mostly waits for the others, and expands sets that are still thin. */
-    private static final int PENDING_MARKINGS_PER_OWNER = Integer.getInteger("perOwner", 16);
+    private static final int PENDING_MARKINGS_PER_OWNER = 16;
 
     private final MarkingKeys keys;
     private final Portions portions;

@@ -5,34 +5,81 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 /**
  * The order in which markings with pending states are expanded. One thread uses it at a time.
  *
- * <p>A marking that was never expanded is held back until all the others are at rest. It then starts from a full set,
- * where it would otherwise be expanded many times with thin ones, at two or three times the cost.
+ * <p>It is first in, first out. The interleavings of the same steps then reach a marking together, and the union of their
+ * sets is far simpler than its parts. To keep that among several owners they work in rounds, and a set that enters
+ * another shard waits for the next round, even if it keeps its owner.
+ *
+ * <p>A marking that was never expanded is held back until the others are at rest, or until a round admits it. It then
+ * starts from a full set, where it would otherwise be expanded many times with thin ones, at two or three times the cost.
  */
 final class Frontier {
-    private static final int RELEASE = Integer.getInteger("release", Integer.MAX_VALUE);
-    private final IntArrayFIFOQueue ready = new IntArrayFIFOQueue();
-    private final IntArrayFIFOQueue held = new IntArrayFIFOQueue();
+    /** The recent work is about this much. */
+    private static final long REMEMBERED_WORK = 4_000_000;
 
-    void add(int marking, boolean expandedBefore) {
-        (expandedBefore ? ready : held).enqueue(marking);
+    /** Order matters once this many times as much work goes into expanding markings again as into new ones. */
+    private static final double REPETITION_FOR_ROUNDS = 2;
+
+    private final IntArrayFIFOQueue ready = new IntArrayFIFOQueue();
+    private final IntArrayFIFOQueue nextRound = new IntArrayFIFOQueue();
+    private final IntArrayFIFOQueue held = new IntArrayFIFOQueue();
+    private boolean inRounds;
+    private long firstWork;
+    private long repeatedWork;
+
+    void add(int marking, boolean expandedBefore, boolean fromOtherShard) {
+        (!expandedBefore ? held : inRounds && fromOtherShard ? nextRound : ready).enqueue(marking);
     }
 
     int size() {
-        return ready.size() + held.size();
+        return ready.size() + nextRound.size() + held.size();
     }
 
-    /** There is a marking. */
+    boolean hasNext() {
+        return !ready.isEmpty() || (!inRounds && !held.isEmpty());
+    }
+
     int next() {
         if (ready.isEmpty()) {
-            for (int left = Math.min(RELEASE, held.size()); left > 0; left--) {
-                ready.enqueue(held.dequeueInt());
-            }
+            makeReady(held);
         }
         return ready.dequeueInt();
     }
 
+    void beginRound(boolean admit) {
+        inRounds = true;
+        makeReady(nextRound);
+        if (admit) {
+            makeReady(held);
+        }
+    }
+
+    void endRounds() {
+        inRounds = false;
+        makeReady(nextRound);
+    }
+
+    void recordWork(int work, boolean expandedBefore) {
+        firstWork += expandedBefore ? 0 : work;
+        repeatedWork += expandedBefore ? work : 0;
+        if (firstWork + repeatedWork > REMEMBERED_WORK) {
+            firstWork /= 2;
+            repeatedWork /= 2;
+        }
+    }
+
+    boolean gainsByRounds() {
+        return repeatedWork >= REPETITION_FOR_ROUNDS * firstWork;
+    }
+
     void clear() {
         ready.clear();
+        nextRound.clear();
         held.clear();
+    }
+
+    private void makeReady(IntArrayFIFOQueue waiting) {
+        while (!waiting.isEmpty()) {
+            ready.enqueue(waiting.dequeueInt());
+        }
     }
 }

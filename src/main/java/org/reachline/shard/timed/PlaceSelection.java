@@ -25,7 +25,7 @@ import org.reachline.symbolic.MarkingKeys;
  */
 final class PlaceSelection {
     /** How many equally busy shards an owner should have, so that its load is steady. */
-    private static final double SHARDS_PER_OWNER = Integer.getInteger("shards", 6);
+    private static final double SHARDS_PER_OWNER = 2;
 
     /** The current places stay while they give this part of the shards that are wanted. */
     private static final double TOLERANCE = 0.5;

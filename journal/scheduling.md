@@ -12,8 +12,8 @@ from what the workers say when they open a session. A worker keeps each job and 
 told to drop it, so a change of leader loses no running work. Sessions resend and order their messages, which leaves the
 scheduler only two cases: a worker is in session, or all that it held is gone. No other design of this was built.
 
-A task starts on one core, which is where a core explores fastest. It moves to a group when its memory runs out, or when
-cores are idle and it has enough left.
+The next two sections are of the first scheduler, which restarted a task to change its group. [Sharing cores](sharing-cores.md)
+has replaced it.
 
 ## When to move a task
 

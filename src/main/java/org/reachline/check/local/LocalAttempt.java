@@ -31,6 +31,10 @@ final class LocalAttempt {
         return planned.progress();
     }
 
+    CompletableFuture<Throwable> outOfRoom() {
+        return planned.outOfRoom();
+    }
+
     /** Completes once its exploration has let go of its memory and files, which may be after the answer. */
     CompletableFuture<Void> clearedAway() {
         return planned.answer()

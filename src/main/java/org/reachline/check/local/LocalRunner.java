@@ -171,6 +171,13 @@ final class LocalRunner implements AutoCloseable {
         running.put(run, attempt);
         clearing.put(attempt, cleared);
         var _ = attempt.answer().thenAcceptAsync(run::complete, decisions);
+        var _ = attempt.outOfRoom()
+                .thenAccept(failure -> decide(() -> {
+                    if (attempt.equals(run.attempt) && lackedMemoryBesideOthers(run, failure)) {
+                        run.solitary = true;
+                        give(run, 0);
+                    }
+                }));
         var _ = attempt.clearedAway()
                 .thenRun(() -> decide(() -> {
                     ended(run, attempt);
@@ -187,8 +194,7 @@ final class LocalRunner implements AutoCloseable {
         run.history.hold(0, nowMillis);
         Optional<Throwable> failure = Optional.ofNullable(
                 attempt.answer().handle((_, thrown) -> thrown).join());
-        boolean crowded = !run.solitary && (!running.isEmpty() || run.hadNeighbourJustNow(nowMillis));
-        if (failure.filter(Failures::isOutOfMemory).isPresent() && crowded) {
+        if (failure.filter(thrown -> lackedMemoryBesideOthers(run, thrown)).isPresent()) {
             run.solitary = true;
         } else if (!attempt.yielding()) {
             failure.ifPresent(run.answer()::completeExceptionally);
@@ -196,6 +202,13 @@ final class LocalRunner implements AutoCloseable {
         if (failure.isEmpty() || run.answer().isDone()) {
             forget(run);
         }
+    }
+
+    private boolean lackedMemoryBesideOthers(LocalRun run, Throwable failure) {
+        return Failures.isOutOfMemory(failure)
+                && !run.solitary
+                && (running.keySet().stream().anyMatch(other -> !other.equals(run))
+                        || run.hadNeighbourJustNow(clockMillis.getAsLong()));
     }
 
     private void forget(LocalRun run) {

@@ -77,6 +77,23 @@ final class LocalRunnerTest {
     }
 
     @Test
+    void aSearchThatRanOutOfMemoryBesideAnotherDoesNotWaitForItsComposition() throws InterruptedException {
+        try (LocalRunner runner = runner(2)) {
+            TaskRun victim = startNeeded(runner, 0);
+            startNeeded(runner, 1);
+            FakeRun first = attempts.get(0).take();
+            FakeRun second = attempts.get(1).take();
+
+            first.exploration().outcome().completeExceptionally(full);
+            assertThatThrownBy(first.answer()::join).hasRootCauseMessage("cancelled");
+            answer(second, ANSWER);
+            answer(attempts.get(0).take(), ANSWER);
+
+            assertThat(victim.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
         try (LocalRunner runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);

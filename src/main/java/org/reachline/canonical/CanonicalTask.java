@@ -66,6 +66,15 @@ public final class CanonicalTask {
         return order.configurations().canonical(configuration);
     }
 
+    /** Returns the original indexes of the decoded task's parts. Its arrays must not be changed. */
+    public Numbering numbering() {
+        List<NetOrder> nets = order.configurations().reorder(order.nets());
+        return new Numbering(
+                order.configurations().originals(),
+                nets.stream().map(net -> net.places().originals()).toArray(int[][]::new),
+                nets.stream().map(net -> net.transitions().originals()).toArray(int[][]::new));
+    }
+
     /** Turns transitions of the decoded task into those of an original configuration, ascending. */
     public List<Integer> restoreTransitions(int configuration, List<Integer> transitions) {
         return order.nets().get(configuration).transitions().originalsOf(transitions);

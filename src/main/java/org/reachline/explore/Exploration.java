@@ -2,6 +2,7 @@ package org.reachline.explore;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.shard.MarkingList;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 
@@ -14,6 +15,14 @@ public interface Exploration {
     CompletableFuture<Outcome> outcome();
 
     Progress progress();
+
+    /**
+     * Returns, once the outcome is complete, lists that hold every reachable marking once. There are none if the task has
+     * no clocks or too many markings, or if its options forbid reuse or force a method.
+     */
+    default List<MarkingList> markings() {
+        return List.of();
+    }
 
     /**
      * Moves the attempt to another group with the same first member, in place and in the background. The latest call

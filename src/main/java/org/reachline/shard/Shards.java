@@ -82,6 +82,14 @@ public interface Shards extends AutoCloseable {
      */
     Optional<List<Tally>> countSome();
 
+    /** Asks, before counting begins, for lists of the markings, unless they would take more than some bytes. */
+    default void listWhileCounting(int mostBytes) {}
+
+    /** Returns lists of all this owner's markings once they are counted, if they were asked for and could be made. */
+    default Optional<List<MarkingList>> markingLists() {
+        return Optional.empty();
+    }
+
     /** Returns the visited states of each configuration, in a new array. */
     long[] states();
 

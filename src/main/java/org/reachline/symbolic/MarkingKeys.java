@@ -54,12 +54,24 @@ public final class MarkingKeys {
 
     /** Returns a key's marking, with all clocks at 0. */
     public State unpack(IntArrayList key) {
+        int[] tokens = unpackTokens(key);
+        return new State(key.getInt(0), tokens, new long[tokens.length]);
+    }
+
+    /** Returns the tokens of each place. */
+    public int[] unpackTokens(IntArrayList key) {
         int[] places = order.places(key.getInt(0));
         int[] tokens = new int[places.length];
-        for (int position = 0; position < places.length; position++) {
-            tokens[places[position]] = tokens(key, position);
+        int start = countsStart[key.getInt(0)];
+        for (int word = 1; word < start; word++) {
+            for (int bits = key.getInt(word); bits != 0; bits &= bits - 1) {
+                tokens[places[(word - 1) * Integer.SIZE + Integer.numberOfTrailingZeros(bits)]] = 1;
+            }
         }
-        return new State(key.getInt(0), tokens, new long[places.length]);
+        for (int index = start; index < key.size(); index += 2) {
+            tokens[places[key.getInt(index)]] = key.getInt(index + 1);
+        }
+        return tokens;
     }
 
     public int tokens(IntArrayList key, int position) {

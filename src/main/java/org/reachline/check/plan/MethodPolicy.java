@@ -38,9 +38,10 @@ final class MethodPolicy {
     /** A group this large can spare one core for composition, which would otherwise hold up one of its workers. */
     private static final int CORES_THAT_SPARE_ONE = 8;
 
-    /** A search is taken to have a typical speed until it has run for about this long. */
+    /** A search starts slowly, so it is credited with this much time at a typical speed. The credit fades as it runs. */
     private static final double PRIOR_MILLIS = 1_000;
 
+    private static final double PRIOR_FADING_MILLIS = 3_000;
     private static final double TIMED_STATES_PER_MILLI = 10_000;
     private static final double UNTIMED_STATES_PER_MILLI = 2_000;
 
@@ -97,8 +98,9 @@ final class MethodPolicy {
 
     /** Returns the time that a search on one core needs for the states that composition knows of. */
     private double searchMillis(Standing standing) {
-        double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * PRIOR_MILLIS)
-                / (standing.searchedMillis() + PRIOR_MILLIS);
+        double priorMillis = PRIOR_MILLIS * Math.exp(-standing.searchedMillis() / PRIOR_FADING_MILLIS);
+        double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * priorMillis + 1)
+                / (standing.searchedMillis() + priorMillis);
         return standing.knownStates() / statesPerMilli;
     }
 

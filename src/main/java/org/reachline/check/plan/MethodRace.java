@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class MethodRace implements Budget {
     private static final long WAIT_MILLIS = 20;
 
-    /** Sparing a core moves shards, so it changes at most once in this much of the two methods' time. */
+    /** Sparing a core moves shards, so on the same group it changes at most once in this time. */
     private static final long SPARING_INTERVAL_MILLIS = 1_000;
 
     /** Once the search is out of room, composition may go on until it has had this many times the search's time. */
@@ -53,6 +53,7 @@ final class MethodRace implements Budget {
     private long composedNanos;
     private long knownStates;
     private long nextSparingMillis;
+    private int sparingCores;
     private boolean outrun;
 
     /** {@code lapNanos} gives the time that this thread has worked since it was last asked. */
@@ -118,7 +119,8 @@ final class MethodRace implements Budget {
         boolean maySearch = policy.maySearch(standing, cores);
         if (maySearch || run.exploring()) {
             long millis = standing.composedMillis() + standing.searchedMillis() / Math.max(1, cores);
-            if (millis >= nextSparingMillis) {
+            if (millis >= nextSparingMillis || cores != sparingCores) {
+                sparingCores = cores;
                 nextSparingMillis = millis + SPARING_INTERVAL_MILLIS;
                 run.spareCore(policy.sparesCore(standing, cores));
             }

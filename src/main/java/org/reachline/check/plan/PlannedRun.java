@@ -11,6 +11,7 @@ import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
+import org.reachline.shard.MarkingList;
 import org.reachline.task.Progress;
 
 /**
@@ -27,6 +28,7 @@ final class PlannedRun implements TaskRun {
     private volatile long composedMillis;
     private volatile boolean composingAlone;
     private volatile boolean paused;
+    private volatile @Nullable Progress tracing;
     private boolean coreSpared;
 
     PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
@@ -46,6 +48,10 @@ final class PlannedRun implements TaskRun {
 
     @Override
     public Progress progress() {
+        Progress shown = tracing;
+        if (shown != null) {
+            return shown;
+        }
         Progress search = searchProgress();
         boolean composing = composingAlone || paused || (exploration == null && composedMillis > 0);
         return new Progress(
@@ -66,6 +72,11 @@ final class PlannedRun implements TaskRun {
     void showComposition(long millis, boolean alone) {
         composedMillis = millis;
         composingAlone = alone;
+    }
+
+    /** Says that the run only looks for paths from now on, and has taken this long over it. */
+    void showTracing(long millis) {
+        tracing = new Progress(0, 0, Progress.Phase.TRACING, millis, 1, 0);
     }
 
     @Override
@@ -132,6 +143,11 @@ final class PlannedRun implements TaskRun {
 
     Answer awaitExploration() {
         return new Answer(explore().outcome().join(), Source.EXPLORED, List.of());
+    }
+
+    List<MarkingList> markings() {
+        Exploration started = exploration;
+        return started == null ? List.of() : started.markings();
     }
 
     void stopExploring() {

@@ -26,7 +26,8 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
 /**
- * Answers tasks in this process: from the store, else by whichever of composition and exploration is first. The same
+ * Answers tasks in this process: from a stored result, else from stored markings, else by whichever of composition and
+ * search is first. The same
  * planner serves a local check and a node of a cluster. Thread-safe.
  *
  * <p>Each run has a thread of its own, so the caller limits how many are under way.
@@ -37,6 +38,7 @@ public final class Planner implements AutoCloseable {
 
     private final StoredResults results;
     private final Composer composer;
+    private final MarkingReuse markings;
     private final TaskHistory history;
     private final ExecutorService planners = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
@@ -44,6 +46,7 @@ public final class Planner implements AutoCloseable {
     public Planner(Store store, MemoryPool memory) {
         results = new StoredResults(store);
         composer = new Composer(store, memory);
+        markings = new MarkingReuse(results, memory);
         history = new TaskHistory(store);
     }
 
@@ -120,7 +123,7 @@ public final class Planner implements AutoCloseable {
         Answer answer = switch (options.method()) {
             case COMPOSE -> compose(task, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
-            case AUTO -> options.spread() > 0 ? run.awaitExploration() : race(task, options, run);
+            case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();
         if (answer.outcome().complete()) {
@@ -136,14 +139,26 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer race(Task task, CheckOptions options, PlannedRun run) {
+    /** Only searches leave markings, so the store is asked for them only where a search has answered a similar task. */
+    private Answer choose(Task task, CheckOptions options, PlannedRun run) {
         TaskProfile profile = TaskProfile.of(task);
-        MethodPolicy policy = new MethodPolicy(profile.clockRange() > 0, history.forecast(profile));
+        Optional<Forecast> forecast = history.forecast(profile);
+        return forecast.filter(past -> !past.composed())
+                .flatMap(_ -> markings.answer(task, run))
+                .orElseGet(() -> race(task, profile, forecast, options, run));
+    }
+
+    private Answer race(
+            Task task, TaskProfile profile, Optional<Forecast> forecast, CheckOptions options, PlannedRun run) {
+        MethodPolicy policy = new MethodPolicy(profile.clockRange() > 0, forecast);
         MethodRace race = new MethodRace(run, policy, new WorkClock()::lap, options.maxStates());
         Answer answer = race.decide(budget -> compose(task, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {
             history.record(profile, race.forecast(answer));
+            if (answer.source() == Source.EXPLORED) {
+                markings.keep(task, answer.outcome(), run.markings());
+            }
         }
         return answer;
     }

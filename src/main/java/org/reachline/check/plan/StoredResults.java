@@ -16,11 +16,12 @@ import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 
 /**
- * The outcomes in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
+ * The outcomes and markings in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
  * on in the background.
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] MARKINGS = "markings 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;
@@ -31,6 +32,14 @@ final class StoredResults implements AutoCloseable {
 
     Optional<Outcome> outcome(byte[] task) {
         return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
+    }
+
+    Optional<KeptMarkings> markings(Dynamics dynamics) {
+        return store.get(Bytes.concat(MARKINGS, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptMarkings.class));
+    }
+
+    void putMarkings(Dynamics dynamics, KeptMarkings markings) {
+        store.put(Bytes.concat(MARKINGS, dynamics.bytes()), Cbor.write(markings));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */

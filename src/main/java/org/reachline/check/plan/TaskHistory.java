@@ -22,11 +22,11 @@ import org.reachline.store.Store;
 final class TaskHistory implements AutoCloseable {
     private static final byte[] KIND = "history 1 ".getBytes(StandardCharsets.US_ASCII);
 
-    /** Quicker tasks are not worth a write. */
-    private static final long LEAST_RECORDED_MILLIS = 50;
+    /** A composition that is quicker needs no forecast: it would go first anyway. */
+    private static final long LEAST_COMPOSED_MILLIS = 50;
 
     /** Tasks further apart than this are not revisions of one line. */
-    private static final double SAME_LINE_DISTANCE = 1;
+    private static final double SAME_LINE_DISTANCE = 0.8;
 
     /** Tasks up to this many times as far as the nearest one have a vote. */
     private static final double VOTING_DISTANCE_FACTOR = 1.5;
@@ -65,7 +65,7 @@ final class TaskHistory implements AutoCloseable {
 
     /** Adds a task in the background. */
     void record(TaskProfile profile, Forecast took) {
-        if (took.cpuMillis() >= LEAST_RECORDED_MILLIS) {
+        if (!took.composed() || took.cpuMillis() >= LEAST_COMPOSED_MILLIS) {
             writer.execute(() -> add(new Entry(profile, took)));
         }
     }

@@ -41,12 +41,15 @@ record TaskProfile(long outline, long clockRange, List<Integer> parts) {
                         .toList());
     }
 
-    /** Returns about 0 for the same task, about 0.1 after one edit, and 1 or more for another line. */
+    /**
+     * Returns 0 for the same task, about 0.1 after an edit to one instance, and a little over 0.5 after one to all. A
+     * line at twice the pace is at 1.2.
+     */
     double distanceTo(TaskProfile other) {
         int common =
                 Sets.intersection(Set.copyOf(parts), Set.copyOf(other.parts)).size();
         double differing = 1 - 2.0 * common / Math.max(1, parts.size() + other.parts.size());
-        return differing + Math.abs(Math.log((clockRange + 1.0) / (other.clockRange + 1.0)));
+        return differing / 2 + Math.abs(Math.log((clockRange + 1.0) / (other.clockRange + 1.0)));
     }
 
     private static long outlineOf(List<Instance> instances, Configuration configuration) {

@@ -146,7 +146,9 @@ public final class Coordinator extends Actor {
         List<Sighting> goals = complete ? ledger.sightings() : ledger.faults().subList(0, 1);
         trace(goals, Long.MAX_VALUE, witnesses -> {
             leave();
-            handle.complete(new Outcome(complete, shares, witnesses, ledger.work()));
+            handle.complete(
+                    new Outcome(complete, shares, witnesses, ledger.work()),
+                    complete ? ledger.markingLists() : List.of());
         });
     }
 

@@ -6,6 +6,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.message.Message;
+import org.reachline.shard.MarkingList;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
@@ -19,6 +20,7 @@ final class Handle implements Exploration {
     private volatile List<Assignment.Member> members;
     private volatile boolean suspending;
     private volatile boolean paused;
+    private volatile List<MarkingList> markings = List.of();
 
     /** The outcome is held back until {@code freed} completes. */
     Handle(Actor coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
@@ -35,6 +37,11 @@ final class Handle implements Exploration {
     @Override
     public Progress progress() {
         return progress;
+    }
+
+    @Override
+    public List<MarkingList> markings() {
+        return markings;
     }
 
     @Override
@@ -73,7 +80,8 @@ final class Handle implements Exploration {
         progress = shown;
     }
 
-    void complete(Outcome answer) {
+    void complete(Outcome answer, List<MarkingList> lists) {
+        markings = lists;
         outcome.complete(answer);
     }
 

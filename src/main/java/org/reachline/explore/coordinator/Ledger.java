@@ -14,6 +14,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.graph.Tally;
 import org.reachline.model.Model;
+import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.Progress;
@@ -24,6 +25,7 @@ import org.reachline.task.Work;
 final class Ledger {
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
     private final List<List<Tally>> tallies = new ArrayList<>();
+    private final List<List<MarkingList>> markingLists = new ArrayList<>();
     private Manifest base = Manifest.empty(new byte[0]);
     private Status latest = Status.NONE;
     private long sentBytes;
@@ -50,6 +52,7 @@ final class Ledger {
         networkBytes += status.networkBytes();
         status.notesOf(Note.Sighted.class).forEach(note -> add(note.sighting()));
         status.notesOf(Note.Counted.class).forEach(note -> tallies.add(note.tallies()));
+        status.notesOf(Note.Listed.class).forEach(note -> markingLists.add(note.markings()));
     }
 
     /** Takes the answer to a wave that reached every owner. */
@@ -97,6 +100,13 @@ final class Ledger {
     /** Returns how many workers have counted their states. */
     int counted() {
         return tallies.size();
+    }
+
+    /** Every worker has counted. Returns their lists of markings if each has made its own, and else none. */
+    List<MarkingList> markingLists() {
+        return markingLists.size() == tallies.size()
+                ? markingLists.stream().flatMap(List::stream).toList()
+                : List.of();
     }
 
     Progress progress(Progress.Phase phase, int usefulCores) {

@@ -38,6 +38,12 @@ final class SearchController {
     /** Keeps the order to load them far below the largest message. */
     private static final int FILES_PER_ORDER = 4096;
 
+    /** The markings are listed if they take about this much at most, compressed. */
+    private static final int MOST_LISTED_BYTES = 4 << 20;
+
+    /** One owner may have this many times its part of that. */
+    private static final int LISTING_IMBALANCE = 3;
+
     private final Session session;
     private final CheckOptions options;
     private final Parts parts;
@@ -116,7 +122,7 @@ final class SearchController {
             } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
                 poller.settle(cut -> {
                     if (cut.pendingMarkings() == 0) {
-                        count();
+                        beginCounting();
                     } else {
                         search();
                     }
@@ -256,6 +262,16 @@ final class SearchController {
             throw new InterruptedAttemptException("suspended");
         }
         poller.poll(Order.Phase.HOLD, _ -> poller.afterPause(this::handOver));
+    }
+
+    private void beginCounting() {
+        if (options.reuse() && options.method() == CheckOptions.Method.AUTO) {
+            List<Seat> owners = balancer.current().owners();
+            int mostBytes = Math.min(MOST_LISTED_BYTES, LISTING_IMBALANCE * MOST_LISTED_BYTES / owners.size());
+            parts.waves().send(owners, new Order.ListMarkings(mostBytes), _ -> count());
+        } else {
+            count();
+        }
     }
 
     private void count() {

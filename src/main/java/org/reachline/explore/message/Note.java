@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.graph.Tally;
 import org.reachline.model.State;
+import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Sighting;
 import org.reachline.transport.Peer;
@@ -33,6 +34,9 @@ public sealed interface Note {
 
     /** Each holder of a file has no intact copy, or is one of the {@code silent} nodes. */
     record Lost(String file, List<Peer> silent) implements Note {}
+
+    /** All the markings that a worker owns. */
+    record Listed(List<MarkingList> markings) implements Note {}
 
     /** A worker has counted all that it owns. */
     record Counted(List<Tally> tallies) implements Note {}

@@ -36,6 +36,9 @@ public sealed interface Order {
     /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable. */
     record Save(int checkpoint, Sweep sweep) implements Order {}
 
+    /** Before counting: makes each owner list its markings as it counts, unless that takes more than some bytes. */
+    record ListMarkings(int mostBytes) implements Order {}
+
     /** Frees everything and ends the worker. */
     record Leave() implements Order {}
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.shard.MarkingList;
 import org.reachline.shard.StateSpaces;
 import org.reachline.store.Checksum;
 import org.reachline.task.CheckOptions;
@@ -155,6 +156,11 @@ public final class LocalExplorer implements AutoCloseable {
         @Override
         public Progress progress() {
             return exploration.progress();
+        }
+
+        @Override
+        public List<MarkingList> markings() {
+            return exploration.markings();
         }
 
         @Override

@@ -81,6 +81,7 @@ final class Owner implements AutoCloseable {
                 notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), unsurveyedNanos));
                 unsurveyedNanos = 0;
             }
+            case Order.ListMarkings list -> shards.listWhileCounting(list.mostBytes());
             case Order.Save save -> save(save, exchange.owners());
             case Order.Join _, Order.Assign _, Order.Leave _ -> {}
         }
@@ -156,6 +157,7 @@ final class Owner implements AutoCloseable {
     private boolean count() {
         shards.countSome().ifPresent(tallies -> {
             notes.add(new Note.Counted(tallies));
+            shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
             counted = true;
         });
         return true;

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
+import org.reachline.shard.MarkingList;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
@@ -55,6 +56,7 @@ final class ClockSetShards implements Shards {
     private final Outbox outbox;
     private final EdgeSampler sampler = new EdgeSampler();
     private final EdgeCensus census;
+    private final MarkingLister lister;
     private final GrowthWatch growth;
     private final StandstillFinder standstills;
     private final long[] states;
@@ -87,6 +89,7 @@ final class ClockSetShards implements Shards {
         deadlocked = new boolean[states.length];
         outbox = new Outbox(graph, markings, portions.batchBytes(), this::release);
         census = new EdgeCensus(graph);
+        lister = new MarkingLister(graph);
         growth = new GrowthWatch(graph);
         standstills = new StandstillFinder(graph);
 
@@ -234,7 +237,7 @@ final class ClockSetShards implements Shards {
 
     private void sight(Goal goal) {
         if (goalsMet.add(goal)) {
-            sightings.add(new Sighting(goal, graph.keys().unpack(key).marking()));
+            sightings.add(new Sighting(goal, graph.keys().unpackTokens(key)));
         }
     }
 
@@ -291,6 +294,7 @@ final class ClockSetShards implements Shards {
                 examine(marking, markings.visited(marking));
                 census.add(key.getInt(0), moves, markings.visited(marking));
                 seekStandstill(marking);
+                lister.add(key, moves, markings.visited(marking));
             }
         }
         return Optional.empty();
@@ -304,6 +308,16 @@ final class ClockSetShards implements Shards {
                     .find(key, markings.layout(marking), moves, markings.visited(marking))
                     .ifPresent(_ -> sight(goal));
         }
+    }
+
+    @Override
+    public void listWhileCounting(int mostBytes) {
+        lister.begin(markings.size(), mostBytes);
+    }
+
+    @Override
+    public Optional<List<MarkingList>> markingLists() {
+        return lister.finish();
     }
 
     @Override

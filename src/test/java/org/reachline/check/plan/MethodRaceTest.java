@@ -4,28 +4,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Answer;
-import org.reachline.check.FakeExploration;
+import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
+import org.reachline.explore.Assignment.Member;
+import org.reachline.explore.Exploration;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+import org.reachline.task.Progress.Phase;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.transport.Peer;
 
 final class MethodRaceTest {
     private static final Outcome OUTCOME = PlainExplorer.explore(Models.parse(Models.PUSHER));
     private static final Answer COMPOSED = new Answer(OUTCOME, Source.COMPOSED, List.of());
 
-    private final FakeExploration exploration = new FakeExploration(1);
-    private final PlannedRun run = new PlannedRun(List.of(), _ -> exploration);
+    private final SteeredExploration exploration = new SteeredExploration();
+    private final PlannedRun run = new PlannedRun(nodes(1), members -> {
+        exploration.starts++;
+        exploration.resize(members);
+        return exploration;
+    });
     private final MethodRace race = new MethodRace(
             run, new MethodPolicy(true, Optional.empty()), Duration.ofSeconds(1)::toNanos, Long.MAX_VALUE);
 
@@ -85,8 +97,112 @@ final class MethodRaceTest {
                 .hasMessage("too many; a place grows");
     }
 
+    @Test
+    void aCompositionThatTakesTheLeadPausesTheSearchAndGivesBackTheGroup() {
+        run.resize(nodes(8));
+        exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 9_000, 50, 0);
+
+        race.decide(budget -> {
+            budget.poll(0);
+            assertThat(exploration.threads).containsExactly(0, 1, 1, 1, 1, 1, 1, 1);
+            assertThat(exploration.paused).isFalse();
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 10_000, 50, 0));
+
+            budget.poll(1_000_000_000_000L);
+            assertThat(exploration.paused).isTrue();
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 11_000, 1, 0));
+            return COMPOSED;
+        });
+
+        assertThat(run.progress().cpuMillis()).isEqualTo(11_000);
+    }
+
+    @Test
+    void aSearchKeepsItsStatesThroughResizingAndGetsAllCoresOnceCompositionGivesUp() {
+        exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 90_000, 50, 0);
+
+        Answer answer = race.decide(budget -> {
+            budget.poll(0);
+            run.resize(nodes(8));
+            budget.poll(0);
+            assertThat(exploration.threads).containsExactly(0, 1, 1, 1, 1, 1, 1, 1);
+            run.resize(nodes(1));
+            assertThat(exploration.threads).containsExactly(1);
+            run.resize(nodes(3));
+            exploration.outcome().complete(OUTCOME);
+            throw new NoVerdictException(Reason.OVER_BUDGET, "too wide");
+        });
+
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        assertThat(exploration.threads).containsExactly(1, 1, 1);
+        assertThat(exploration.starts).isEqualTo(1);
+    }
+
+    @Test
+    void aLackOfMemoryIsReportedAsSoonAsCompositionPromisesNothing() {
+        NoVerdictException full = new NoVerdictException(Reason.OUT_OF_MEMORY, "full");
+        run.explore().outcome().completeExceptionally(full);
+        List<Boolean> reported = new ArrayList<>();
+
+        assertThatThrownBy(() -> race.decide(budget -> {
+                    while (true) {
+                        budget.poll(350_000_000);
+                        reported.add(run.outOfRoom().isDone());
+                    }
+                }))
+                .hasRootCauseMessage("full");
+
+        assertThat(reported).containsExactly(false, false, false, true, true, true);
+        assertThat(run.outOfRoom()).isCompletedWithValue(full);
+    }
+
+    private static List<Member> nodes(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Member(new Peer("node" + index, "host", index, "machine"), 1))
+                .toList();
+    }
+
     private static Answer pollThenAnswer(Budget budget, long statesKnown) {
         budget.poll(statesKnown);
         return COMPOSED;
+    }
+
+    /** Notes what it was last told, and shows the progress that a test gives it. */
+    private static final class SteeredExploration implements Exploration {
+        private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        private Progress progress = Progress.NONE;
+        private List<Integer> threads = List.of();
+        private boolean paused;
+        private int starts;
+
+        @Override
+        public CompletableFuture<Outcome> outcome() {
+            return outcome;
+        }
+
+        @Override
+        public Progress progress() {
+            return progress;
+        }
+
+        @Override
+        public void resize(List<Member> members) {
+            threads = members.stream().map(Member::threads).toList();
+        }
+
+        @Override
+        public void pause(boolean pause) {
+            paused = pause;
+        }
+
+        @Override
+        public void suspend() {
+            throw new AssertionError("the planner suspends nothing");
+        }
+
+        @Override
+        public void cancel() {
+            outcome.completeExceptionally(Failures.cancelled());
+        }
     }
 }

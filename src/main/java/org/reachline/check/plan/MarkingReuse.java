@@ -1,0 +1,61 @@
+package org.reachline.check.plan;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.reachline.check.Answer;
+import org.reachline.shard.MarkingList;
+import org.reachline.shard.Sighting;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.task.Work;
+import org.reachline.witness.WitnessSearch;
+
+/**
+ * Keeps the markings that searches found, and answers from them the tasks that differ only in invariants and outgoing
+ * switches. Counts and verdicts come from the markings; paths are searched for anew. Thread-safe, and may block.
+ */
+final class MarkingReuse {
+    private final StoredResults results;
+    private final MemoryPool memory;
+
+    MarkingReuse(StoredResults results, MemoryPool memory) {
+        this.results = results;
+        this.memory = memory;
+    }
+
+    /** Takes a search's complete outcome, and either all its markings or no list. */
+    void keep(Task task, Outcome outcome, List<MarkingList> lists) {
+        if (!lists.isEmpty()) {
+            Dynamics dynamics = Dynamics.of(task);
+            results.putMarkings(dynamics, new KeptMarkings(dynamics.numbering(), outcome.shares(), lists));
+        }
+    }
+
+    /** Returns nothing if the markings are not stored. Fails, as a search would, if the paths need too much memory. */
+    Optional<Answer> answer(Task task, PlannedRun run) {
+        Dynamics dynamics = Dynamics.of(task);
+        return results.markings(dynamics).map(kept -> {
+            run.showTracing(0);
+            MarkingQuery query = new MarkingQuery(task.model(), dynamics.numbering(), kept);
+            return Answer.reusing(new Outcome(true, query.shares(), trace(task, query.sightings(), run), Work.NONE));
+        });
+    }
+
+    private List<Witness> trace(Task task, List<Sighting> sightings, PlannedRun run) {
+        if (sightings.isEmpty()) {
+            return List.of();
+        }
+        WorkClock clock = new WorkClock();
+        try (WitnessSearch search = new WitnessSearch(task, sightings, memory)) {
+            for (long nanos = 0; !search.finished(); nanos += clock.lap()) {
+                run.throwIfCancelled();
+                run.showTracing(TimeUnit.NANOSECONDS.toMillis(nanos));
+                search.advance();
+            }
+            return search.found();
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package org.reachline.shard.timed;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.semantics.Nets;
+import org.reachline.shard.MarkingList;
+import org.reachline.symbolic.SetGraph;
+
+/** Lists finished markings, and gives up once the lists are too long. One thread uses it at a time. */
+final class MarkingLister {
+    /** Few markings take less once they are compressed, so that lists of too many need not be begun. */
+    private static final int LEAST_BYTES_PER_MARKING = 2;
+
+    private static final int PLAIN_BYTES_PER_LIST = 1 << 20;
+
+    private final SetGraph graph;
+    private final int mostPlaces;
+    private final List<MarkingList> lists = new ArrayList<>();
+    private MarkingList.@Nullable Builder next;
+    private long bytesLeft;
+
+    MarkingLister(SetGraph graph) {
+        this.graph = graph;
+        Nets nets = graph.keys().nets();
+        mostPlaces = IntStream.range(0, nets.size())
+                .map(configuration -> nets.get(configuration).placeCount())
+                .max()
+                .orElse(0);
+    }
+
+    /** Until this is called, nothing is listed. */
+    void begin(long markings, int mostBytes) {
+        bytesLeft = mostBytes;
+        next = markings > mostBytes / LEAST_BYTES_PER_MARKING ? null : new MarkingList.Builder(mostPlaces);
+    }
+
+    /** Takes all the states of one marking, which has these moves. */
+    void add(IntArrayList key, IntArrayList moves, int set) {
+        MarkingList.Builder list = next;
+        if (list != null) {
+            list.add(new MarkingList.Entry(
+                    key.getInt(0),
+                    graph.keys().unpackTokens(key),
+                    graph.sets().size(set),
+                    graph.openExits(moves),
+                    graph.switchesInside(moves),
+                    graph.anyStuck(moves, set)));
+            if (list.length() >= PLAIN_BYTES_PER_LIST) {
+                end(list);
+            }
+        }
+    }
+
+    /** Returns the lists of all the markings that were added, unless it has given up. */
+    Optional<List<MarkingList>> finish() {
+        if (next != null) {
+            end(next);
+        }
+        return next == null ? Optional.empty() : Optional.of(List.copyOf(lists));
+    }
+
+    private void end(MarkingList.Builder list) {
+        lists.add(list.build());
+        bytesLeft -= lists.getLast().compressed().length;
+        next = bytesLeft < 0 ? null : new MarkingList.Builder(mostPlaces);
+    }
+}

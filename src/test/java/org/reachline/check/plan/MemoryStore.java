@@ -1,0 +1,25 @@
+package org.reachline.check.plan;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.reachline.store.Store;
+
+/** A store on the heap that counts its reads. */
+final class MemoryStore implements Store {
+    final AtomicInteger reads = new AtomicInteger();
+    private final Map<ByteBuffer, byte[]> values = new ConcurrentHashMap<>();
+
+    @Override
+    public Optional<byte[]> get(byte[] key) {
+        reads.incrementAndGet();
+        return Optional.ofNullable(values.get(ByteBuffer.wrap(key)));
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        values.put(ByteBuffer.wrap(key), value);
+    }
+}

@@ -1,0 +1,88 @@
+package org.reachline.check.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the policy on made-up tasks, in which each method finds states at a steady speed. */
+final class MethodPolicyTest {
+    private static final long NEVER = 1_000_000_000_000L;
+    private static final long SLICE_MILLIS = 10;
+
+    /** A task, and the processor time that each method needs for it. */
+    private record Race(double states, long composeMillis, long searchMillis) {
+        /** Returns the processor time of both methods until one has answered. */
+        long cost(Optional<Forecast> forecast) {
+            MethodPolicy policy = new MethodPolicy(true, forecast);
+            long composed = 0;
+            long searched = 0;
+            while (composed < composeMillis && searched < searchMillis) {
+                Standing standing = new Standing(composed, (long) (states * composed / composeMillis), searched, (long)
+                        (states * searched / searchMillis));
+                assertThat(policy.mayCompose(standing, 1) || policy.maySearch(standing, 1))
+                        .isTrue();
+                composed += policy.mayCompose(standing, 1) ? SLICE_MILLIS : 0;
+                searched += policy.maySearch(standing, 1) ? SLICE_MILLIS : 0;
+            }
+            return composed + searched;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1e5, 300, 1000",
+        "1e6, 1000000000000, 4000",
+        "1e8, 30000, 3000",
+        "1e9, 1000000000000, 100000",
+        "2e8, 6000, 70000",
+        "1e8, 60000, 900000",
+        "1e12, 5000, 1000000000000"
+    })
+    void aClearLoserCostsLittle(double states, long composeMillis, long searchMillis) {
+        assertThat(new Race(states, composeMillis, searchMillis).cost(Optional.empty()))
+                .isLessThanOrEqualTo(Math.min(composeMillis, searchMillis) * 13 / 10 + 1_000);
+    }
+
+    @Test
+    void aLineThatWasSearchedIsSearchedFromTheStart() {
+        assertThat(new Race(1e8, 30_000, 3_000).cost(Optional.of(new Forecast(false, 3_000, 20))))
+                .isLessThan(3_200);
+    }
+
+    @Test
+    void aLineThatWasComposedIsComposedThoughItShowsFewStates() {
+        assertThat(new Race(1e6, 6_000, 20_000).cost(Optional.of(new Forecast(true, 5_000, 1))))
+                .isEqualTo(6_000);
+    }
+
+    @Test
+    void aWrongForecastCostsABoundedTime() {
+        assertThat(new Race(1e12, 5_000, NEVER).cost(Optional.of(new Forecast(false, 100_000, 20))))
+                .isLessThan(7_000);
+        assertThat(new Race(1e8, NEVER, 3_000).cost(Optional.of(new Forecast(true, 2_000, 1))))
+                .isLessThan(9_000);
+    }
+
+    @Test
+    void noForecastKeepsAGroupIdleForLong() {
+        MethodPolicy policy = new MethodPolicy(true, Optional.of(new Forecast(true, 275_000, 1)));
+        Standing standing = new Standing(10_000, 0, 0, 0);
+
+        assertThat(policy.compositionLeadsGroups(standing)).isFalse();
+        assertThat(policy.maySearch(standing, 400)).isTrue();
+        assertThat(policy.mayCompose(standing, 400)).isTrue();
+    }
+
+    @Test
+    void aSearchIsTriedEvenBehindACompositionThatIsFarAhead() {
+        MethodPolicy policy = new MethodPolicy(true, Optional.empty());
+
+        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, 0, 0), 1))
+                .isTrue();
+        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, 1_000, 1), 1))
+                .isFalse();
+    }
+}

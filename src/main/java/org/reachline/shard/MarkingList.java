@@ -16,12 +16,19 @@ public record MarkingList(int plainLength, byte[] compressed) {
     /**
      * All the reachable states of one marking.
      *
-     * @param openExits how many switches out of the task were open
      * @param switchesInside whether a switch inside the task is open
-     * @param anyStuck whether one of the states has no step
+     * @param anyStuck whether time passes in one of the states, and no wait leads from it to a step
+     * @param anyAtRest whether time passes in one of the states, and nothing ever falls due
+     * @param standstill whether one of them was found to be a standstill; if there are any, some marking has this
      */
     public record Entry(
-            int configuration, int[] tokens, long states, int openExits, boolean switchesInside, boolean anyStuck) {}
+            int configuration,
+            int[] tokens,
+            long states,
+            boolean switchesInside,
+            boolean anyStuck,
+            boolean anyAtRest,
+            boolean standstill) {}
 
     /** Gives every entry. The array of its tokens is reused afterwards. */
     public void forEach(Consumer<Entry> action) {
@@ -33,7 +40,8 @@ public record MarkingList(int plainLength, byte[] compressed) {
                 place += gap;
                 tokens[place] = in.readInt();
             }
-            action.accept(new Entry(in.readInt(), tokens, in.readLong(), in.readInt(), in.readFlag(), in.readFlag()));
+            action.accept(new Entry(
+                    in.readInt(), tokens, in.readLong(), in.readFlag(), in.readFlag(), in.readFlag(), in.readFlag()));
         }
     }
 
@@ -63,9 +71,10 @@ public record MarkingList(int plainLength, byte[] compressed) {
             out.write(0)
                     .write(entry.configuration())
                     .write(entry.states())
-                    .write(entry.openExits())
                     .write(entry.switchesInside())
-                    .write(entry.anyStuck());
+                    .write(entry.anyStuck())
+                    .write(entry.anyAtRest())
+                    .write(entry.standstill());
         }
 
         public int length() {

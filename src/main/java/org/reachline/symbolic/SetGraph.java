@@ -127,14 +127,29 @@ public final class SetGraph {
         return effects.timing(moves.getInt(TIMING));
     }
 
+    /** Whether a switch inside the task is open. */
+    public boolean switchesInside(IntArrayList moves) {
+        return moves.getInt(OPEN_SWITCHES) > moves.getInt(EXITS);
+    }
+
+    /** Whether a set has a state in which time passes, and from which no wait leads to a step. */
+    public boolean anyStuck(IntArrayList moves, int set) {
+        return timing(moves).countStuck(set) > 0;
+    }
+
+    /** Whether a set has a state in which time passes and nothing ever falls due. */
+    public boolean anyAtRest(IntArrayList moves, int set) {
+        return timing(moves).countAtRest(set) > 0;
+    }
+
     /** Whether a set has a state that only switches leave, none of which is urgent. */
     public boolean anyOnlySwitching(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) > 0 && timing(moves).countStuck(set) > 0;
+        return moves.getInt(OPEN_SWITCHES) > 0 && anyStuck(moves, set);
     }
 
     /** Whether a set has a state that no edge leaves. */
     public boolean anyDeadlock(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) == 0 && timing(moves).countStuck(set) > 0;
+        return moves.getInt(OPEN_SWITCHES) == 0 && anyStuck(moves, set);
     }
 
     /**

@@ -9,7 +9,8 @@ import org.reachline.model.Switch;
 import org.reachline.task.Task;
 
 /**
- * What decides a task's reachable states: the task without its invariants, and without the switches that leave it.
+ * What decides a task's reachable states: the task without its invariants, and without the switches that leave it,
+ * unless they are urgent and so stop time.
  *
  * @param bytes the canonical form of that, in which neither has had any say
  */
@@ -20,11 +21,11 @@ record Dynamics(byte[] bytes, Numbering numbering) {
                 .map(net -> new Configuration(
                         net.name(), net.places(), net.transitions(), List.of(), net.instances(), net.location()))
                 .toList();
-        List<Switch> inside = model.switches().stream()
-                .filter(change -> change.target() != Switch.OUTSIDE)
+        List<Switch> relevant = model.switches().stream()
+                .filter(change -> change.target() != Switch.OUTSIDE || change.urgent())
                 .toList();
-        CanonicalTask canonical =
-                CanonicalTask.of(new Task(new Model(nets, inside, model.rules(), model.initial()), task.entries()));
+        CanonicalTask canonical = CanonicalTask.of(new Task(
+                new Model(nets, relevant, model.rules(), model.initial()), task.entries(), task.seeksStandstill()));
         return new Dynamics(canonical.bytes(), canonical.numbering());
     }
 }

@@ -9,8 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.reachline.canonical.CanonicalTask;
 import org.reachline.canonical.Numbering;
-import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
@@ -19,6 +19,7 @@ import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
+import org.reachline.task.Task;
 
 /**
  * Works out one model's counts, and the goals that it meets, from the markings of another with the same {@link
@@ -27,21 +28,26 @@ import org.reachline.task.Share;
  */
 final class MarkingQuery {
     private final Model model;
-    private final List<List<Integer>> switchesBySource;
+    private final Model keptModel;
+    private final boolean seeksStandstill;
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
 
     /** By the kept task's index. */
     private final List<ConfigurationQuery> configurations;
 
     private final Share[] shares;
+    private boolean exitsDiffer;
+    private boolean anyAtRest;
 
-    MarkingQuery(Model model, Numbering own, KeptMarkings kept) {
-        this.model = model;
-        switchesBySource = model.switchesBySource();
+    MarkingQuery(Task task, Numbering own, KeptMarkings kept) {
+        model = task.model();
+        seeksStandstill = task.seeksStandstill();
+        keptModel = CanonicalTask.decode(kept.task()).model();
         Numbering theirs = kept.numbering();
         configurations = Arrays.stream(Orders.positions(theirs.configurations()))
                 .mapToObj(canonical -> new ConfigurationQuery(
                         own.configurations()[canonical],
+                        theirs.configurations()[canonical],
                         translation(own.places()[canonical], theirs.places()[canonical]),
                         translation(theirs.transitions()[canonical], own.transitions()[canonical])))
                 .toList();
@@ -53,6 +59,16 @@ final class MarkingQuery {
             ConfigurationQuery query = configurations.get(index);
             shares[query.configuration] = query.share(kept.shares().get(index));
         }
+    }
+
+    /**
+     * Whether the result may be used. Standstills depend on paths, so the kept ones hold only where the same markings
+     * have a way out, and a way out to movement. But there are none at all without a state that is urgent or at rest.
+     */
+    boolean isExact() {
+        return !seeksStandstill
+                || !exitsDiffer
+                || !(anyAtRest || model.switches().stream().anyMatch(Switch::urgent));
     }
 
     List<Share> shares() {
@@ -79,7 +95,8 @@ final class MarkingQuery {
         private final int[] keptPlaces;
         private final int[] ownTransitions;
         private final List<Invariant> invariants;
-        private final int[] exits;
+        private final Exits exits;
+        private final Exits keptExits;
 
         /** Only the places that formulas read are kept up to date. */
         private final int[] tokens;
@@ -89,22 +106,18 @@ final class MarkingQuery {
         private long edgesGained;
         private boolean switchOnly;
 
-        ConfigurationQuery(int configuration, int[] keptPlaces, int[] ownTransitions) {
+        ConfigurationQuery(int configuration, int keptConfiguration, int[] keptPlaces, int[] ownTransitions) {
             this.configuration = configuration;
             this.keptPlaces = keptPlaces;
             this.ownTransitions = ownTransitions;
             invariants = model.configurations().get(configuration).invariants();
-            exits = switchesBySource.get(configuration).stream()
-                    .filter(index -> model.switches().get(index).target() == Switch.OUTSIDE)
-                    .mapToInt(index -> index)
-                    .toArray();
+            exits = Exits.from(model, configuration);
+            keptExits = Exits.from(keptModel, keptConfiguration);
             tokens = new int[keptPlaces.length];
             placesRead = Stream.concat(
-                            invariants.stream().map(Invariant::formula),
-                            Arrays.stream(exits)
-                                    .mapToObj(
-                                            index -> model.switches().get(index).guard()))
-                    .flatMap(Formula::places)
+                            invariants.stream()
+                                    .flatMap(invariant -> invariant.formula().places()),
+                            exits.placesRead())
                     .mapToInt(place -> place)
                     .distinct()
                     .toArray();
@@ -119,16 +132,18 @@ final class MarkingQuery {
                     sight(Goal.Kind.INVARIANT, index, entry);
                 }
             }
-            int openExits = 0;
-            for (int index : exits) {
-                if (model.switches().get(index).guard().holds(tokens)) {
-                    openExits++;
-                    sight(Goal.Kind.EXIT, index, entry);
-                }
-            }
+            List<Integer> open = exits.open(tokens);
+            List<Integer> keptOpen = keptExits.open(entry.tokens());
+            open.forEach(index -> sight(Goal.Kind.EXIT, index, entry));
             states += entry.states();
-            edgesGained = Math.addExact(edgesGained, Math.multiplyExact(entry.states(), openExits - entry.openExits()));
-            if (entry.anyStuck() && (openExits > 0 || entry.switchesInside())) {
+            edgesGained = Math.addExact(edgesGained, Math.multiplyExact(entry.states(), open.size() - keptOpen.size()));
+            exitsDiffer |= open.isEmpty() != keptOpen.isEmpty()
+                    || exits.anyLeadsToMovement(open) != keptExits.anyLeadsToMovement(keptOpen);
+            anyAtRest |= entry.anyAtRest();
+            if (entry.standstill()) {
+                sight(Goal.Kind.STANDSTILL, 0, entry);
+            }
+            if (entry.anyStuck() && (!open.isEmpty() || entry.switchesInside())) {
                 switchOnly = true;
             } else if (entry.anyStuck()) {
                 sight(Goal.Kind.DEADLOCK, 0, entry);

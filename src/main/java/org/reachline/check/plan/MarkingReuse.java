@@ -3,6 +3,7 @@ package org.reachline.check.plan;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sighting;
@@ -26,22 +27,25 @@ final class MarkingReuse {
         this.memory = memory;
     }
 
-    /** Takes a search's complete outcome, and either all its markings or no list. */
-    void keep(Task task, Outcome outcome, List<MarkingList> lists) {
+    /** Takes a search's outcome, and either no list or, if that is complete, all its markings. */
+    void keep(byte[] task, Outcome outcome, List<MarkingList> lists) {
         if (!lists.isEmpty()) {
-            Dynamics dynamics = Dynamics.of(task);
-            results.putMarkings(dynamics, new KeptMarkings(dynamics.numbering(), outcome.shares(), lists));
+            Dynamics dynamics = Dynamics.of(CanonicalTask.decode(task));
+            results.putMarkings(dynamics, new KeptMarkings(task, dynamics.numbering(), outcome.shares(), lists));
         }
     }
 
-    /** Returns nothing if the markings are not stored. Fails, as a search would, if the paths need too much memory. */
+    /**
+     * Returns nothing if the markings are not stored, or do not settle the task. Fails, as a search would, if the paths
+     * need too much memory.
+     */
     Optional<Answer> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
-        return results.markings(dynamics).map(kept -> {
-            run.showTracing(0);
-            MarkingQuery query = new MarkingQuery(task.model(), dynamics.numbering(), kept);
-            return Answer.reusing(new Outcome(true, query.shares(), trace(task, query.sightings(), run), Work.NONE));
-        });
+        return results.markings(dynamics)
+                .map(kept -> new MarkingQuery(task, dynamics.numbering(), kept))
+                .filter(MarkingQuery::isExact)
+                .map(query -> Answer.reusing(
+                        new Outcome(true, query.shares(), trace(task, query.sightings(), run), Work.NONE)));
     }
 
     private List<Witness> trace(Task task, List<Sighting> sightings, PlannedRun run) {

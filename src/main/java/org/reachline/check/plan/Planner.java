@@ -123,7 +123,7 @@ public final class Planner implements AutoCloseable {
         Answer answer = switch (options.method()) {
             case COMPOSE -> compose(task, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
-            case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
+            case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(bytes, task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();
         if (answer.outcome().complete()) {
@@ -140,12 +140,18 @@ public final class Planner implements AutoCloseable {
     }
 
     /** Only searches leave markings, so the store is asked for them only where a search has answered a similar task. */
-    private Answer choose(Task task, CheckOptions options, PlannedRun run) {
+    private Answer choose(byte[] bytes, Task task, CheckOptions options, PlannedRun run) {
         TaskProfile profile = TaskProfile.of(task);
         Optional<Forecast> forecast = history.forecast(profile);
-        return forecast.filter(past -> !past.composed())
-                .flatMap(_ -> markings.answer(task, run))
-                .orElseGet(() -> race(task, profile, forecast, options, run));
+        Optional<Answer> queried = forecast.filter(past -> !past.composed()).flatMap(_ -> markings.answer(task, run));
+        if (queried.isPresent()) {
+            return queried.orElseThrow();
+        }
+        Answer answer = race(task, profile, forecast, options, run);
+        if (answer.source() == Source.EXPLORED) {
+            markings.keep(bytes, answer.outcome(), run.markings());
+        }
+        return answer;
     }
 
     private Answer race(
@@ -156,9 +162,6 @@ public final class Planner implements AutoCloseable {
         run.stopExploring();
         if (answer.outcome().complete()) {
             history.record(profile, race.forecast(answer));
-            if (answer.source() == Source.EXPLORED) {
-                markings.keep(task, answer.outcome(), run.markings());
-            }
         }
         return answer;
     }

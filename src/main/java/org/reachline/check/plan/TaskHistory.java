@@ -29,7 +29,7 @@ final class TaskHistory implements AutoCloseable {
     private static final double SAME_LINE_DISTANCE = 0.8;
 
     /** Tasks up to this many times as far as the nearest one have a vote. */
-    private static final double VOTING_DISTANCE_FACTOR = 1.5;
+    private static final double VOTING_DISTANCE_FACTOR = 1.2;
 
     private static final int MOST_RECORDS = 48;
     private static final int MAX_QUEUED = 256;

@@ -293,21 +293,25 @@ final class ClockSetShards implements Shards {
             if (markings.visited(marking) != EMPTY) {
                 examine(marking, markings.visited(marking));
                 census.add(key.getInt(0), moves, markings.visited(marking));
-                seekStandstill(marking);
-                lister.add(key, moves, markings.visited(marking));
+                boolean standstill = seekStandstill(marking);
+                lister.add(key, moves, markings.visited(marking), standstill);
             }
         }
         return Optional.empty();
     }
 
-    /** The marking's key and moves are read. */
-    private void seekStandstill(int marking) {
+    /** Returns whether it has sighted one. The marking's key and moves are read. */
+    private boolean seekStandstill(int marking) {
         Goal goal = new Goal(Goal.Kind.STANDSTILL, key.getInt(0), 0);
-        if (graph.keys().nets().task().seeksStandstill() && !goalsMet.contains(goal)) {
-            standstills
-                    .find(key, markings.layout(marking), moves, markings.visited(marking))
-                    .ifPresent(_ -> sight(goal));
+        boolean found = graph.keys().nets().task().seeksStandstill()
+                && !goalsMet.contains(goal)
+                && standstills
+                        .find(key, markings.layout(marking), moves, markings.visited(marking))
+                        .isPresent();
+        if (found) {
+            sight(goal);
         }
+        return found;
     }
 
     @Override

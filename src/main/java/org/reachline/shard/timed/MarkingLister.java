@@ -39,16 +39,17 @@ final class MarkingLister {
     }
 
     /** Takes all the states of one marking, which has these moves. */
-    void add(IntArrayList key, IntArrayList moves, int set) {
+    void add(IntArrayList key, IntArrayList moves, int set, boolean standstill) {
         MarkingList.Builder list = next;
         if (list != null) {
             list.add(new MarkingList.Entry(
                     key.getInt(0),
                     graph.keys().unpackTokens(key),
                     graph.sets().size(set),
-                    graph.openExits(moves),
                     graph.switchesInside(moves),
-                    graph.anyStuck(moves, set)));
+                    graph.anyStuck(moves, set),
+                    graph.anyAtRest(moves, set),
+                    standstill));
             if (list.length() >= PLAIN_BYTES_PER_LIST) {
                 end(list);
             }

@@ -46,6 +46,7 @@ final class MarkingReuseTest {
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final MemoryStore store = new MemoryStore();
     private final AtomicInteger queried = new AtomicInteger();
+    private final AtomicInteger standstills = new AtomicInteger();
     private LocalExplorer explorer;
 
     @BeforeEach
@@ -64,7 +65,8 @@ final class MarkingReuseTest {
             MarkingReuse reuse = new MarkingReuse(results, memory);
             LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> checkChain(seed, reuse));
         }
-        assertThat(queried.longValue()).isGreaterThan(2 * SEEDS);
+        assertThat(queried.longValue()).isGreaterThan(SEEDS);
+        assertThat(standstills).hasPositiveValue();
     }
 
     @Test
@@ -139,8 +141,11 @@ final class MarkingReuseTest {
     private void checkChain(long seed, MarkingReuse reuse) {
         Random random = new Random(seed);
         Draft draft = RandomModels.draft(seed);
+        long exitsSeed = random.nextLong();
         for (int edit = 0; edit < EDITS_PER_CHAIN; edit++) {
-            Task task = Task.of(withOtherQuestions(draft.model(), random));
+            exitsSeed = random.nextBoolean() ? exitsSeed : random.nextLong();
+            Model model = withOtherQuestions(draft.model(), random, new Random(exitsSeed));
+            Task task = new Task(model, List.of(model.initial()), seed % 4 > 0);
             CanonicalTask canonical = CanonicalTask.of(task);
             Outcome outcome = answer(canonical.bytes(), reuse, random.nextBoolean());
             Outcomes.assertAgree(
@@ -163,28 +168,34 @@ final class MarkingReuseTest {
         Optional<Answer> found = reuse.answer(task, run);
         if (found.isPresent()) {
             queried.incrementAndGet();
+            standstills.addAndGet(Outcomes.hasStandstill(found.orElseThrow().outcome()) ? 1 : 0);
             return found.orElseThrow().outcome();
         }
         Exploration search = run.explore();
         Outcome outcome = search.outcome().join();
-        reuse.keep(task, outcome, search.markings());
+        reuse.keep(bytes, outcome, search.markings());
         return outcome;
     }
 
-    private static Model withOtherQuestions(Model model, Random random) {
+    private static Model withOtherQuestions(Model model, Random random, Random exits) {
         List<Configuration> nets = new ArrayList<>();
         List<Switch> switches = new ArrayList<>(model.switches());
         for (Configuration net : model.configurations()) {
             List<Invariant> invariants = IntStream.range(0, random.nextInt(3))
                     .mapToObj(index -> new Invariant("holds" + index, formula(net, random), net.location()))
                     .toList();
-            for (int exit = random.nextInt(3); exit > 0; exit--) {
+            for (int exit = exits.nextInt(3); exit > 0; exit--) {
+                boolean urgent = exits.nextInt(10) == 0;
+                boolean deadEnd = exits.nextBoolean();
                 switches.add(new Switch(
                         "exit" + switches.size(),
                         nets.size(),
                         Switch.OUTSIDE,
-                        formula(net, random),
+                        formula(net, exits),
                         List.of(),
+                        false,
+                        urgent,
+                        deadEnd,
                         net.location()));
             }
             nets.add(new Configuration(

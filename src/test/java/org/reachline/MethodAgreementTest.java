@@ -78,6 +78,7 @@ class MethodAgreementTest {
         }
     }
 
+    /** Composition declines anytime transitions with a deadline, and a few standstills that lie behind anytime steps. */
     private Map<String, Outcome> composeUnlessDeclined(Task task, boolean mayDecline) {
         try {
             return compositions.of(task);

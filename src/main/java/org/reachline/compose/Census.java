@@ -34,7 +34,7 @@ final class Census {
         for (Passage passage : task.leaving(mode)) {
             passage.carry()
                     .ifPresent(carry -> keptStill.put(
-                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keeps)));
+                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keepsClocks)));
         }
     }
 

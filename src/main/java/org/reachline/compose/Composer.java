@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import java.util.List;
 import org.reachline.model.Model;
+import org.reachline.model.Transition;
 import org.reachline.space.SpaceLimitException;
 import org.reachline.space.Spaces;
 import org.reachline.store.Store;
@@ -32,10 +33,10 @@ public final class Composer {
      *     which says nothing about exploring it; or whatever the budget throws
      */
     public Composition compose(Task task, Budget budget) {
-        if (task.model().hasAnytimeOrUrgent() || restartsKeptClocks(task.model())) {
+        if (hasAnytimeWithDeadline(task.model())) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
-                    "composition does not handle anytime transitions, urgent switches or a keep across arguments; use --method explore");
+                    "composition does not handle an anytime transition with a finite interval; use --method explore");
         }
         try {
             return new Contest(task, workshop, budget).run();
@@ -45,9 +46,12 @@ public final class Composer {
         }
     }
 
-    private static boolean restartsKeptClocks(Model model) {
-        return model.switches().stream()
-                .flatMap(change -> change.kept().stream())
-                .anyMatch(kept -> !kept.keepsClock());
+    /** The last moment of a wait would then no longer tell whether a state has a step. */
+    private static boolean hasAnytimeWithDeadline(Model model) {
+        return model.configurations().stream()
+                .flatMap(configuration -> configuration.transitions().stream())
+                .filter(Transition::anytime)
+                .flatMap(transition -> transition.takes().stream())
+                .anyMatch(Transition.Take::hasDeadline);
     }
 }

@@ -14,6 +14,7 @@ import org.reachline.model.Configuration;
  * passed while waiting in them.
  *
  * @param still keeps the moments at which time may pass and changes nothing
+ * @param patient keeps the moments at which no urgent switch is open
  * @param marked for each level
  */
 record Mode(
@@ -24,6 +25,7 @@ record Mode(
         Saturation saturation,
         BackwardSaturation backward,
         Relation still,
+        Relation patient,
         FormulaFilters filters,
         List<MarkedPlaces> marked) {
     int[] declared() {

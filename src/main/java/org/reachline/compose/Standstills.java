@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Relation;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 
 /**
- * Finds the states of a task that are no deadlocks, and from which no path leads to a step. Use once.
+ * Finds the states of a task that are no deadlocks, and from which no path leads to a step that falls due. Use once.
  *
  * <p>A path to a target ends in any state that waits into one of its moments. So the target leaves out the moments that
  * a state passes after it has missed a way out.
@@ -18,7 +19,7 @@ final class Standstills {
     private final Forest forest;
     private final Reachability reachability;
 
-    /** For each configuration, the moments from which no way to a step is known. They only shrink. */
+    /** For each configuration, the moments from which no way to such a step is known. They only shrink. */
     private final List<Forest.Root> idle;
 
     /** Those that were taken out of {@link #idle}. */
@@ -44,33 +45,40 @@ final class Standstills {
     }
 
     private List<Target> find() {
-        if (task.modes.stream().allMatch(mode -> withOpenSwitch(mode, stuck(mode)) == Forest.EMPTY)) {
+        if (task.modes.stream().allMatch(mode -> withEdge(mode, idleEnds(mode)) == Forest.EMPTY)) {
             return List.of();
         }
-        task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, stuck(mode))));
+        task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, idleEnds(mode))));
         boolean shrank = true;
         while (shrank) {
             shrank = false;
             for (Passage passage : task.passages) {
                 shrank |= removeEscapes(passage);
             }
+            for (Mode mode : task.modes) {
+                shrank |= removeEscapesByStep(mode);
+            }
         }
         List<Target> targets = new ArrayList<>();
         boolean anyStandstill = false;
         for (Mode mode : task.modes) {
-            if (stillWithSwitch(mode) != Forest.EMPTY) {
+            if (idleWithEdge(mode) != Forest.EMPTY) {
                 Forest.Root sure = forest.hold(closure(
                         escaped.get(mode.index()).get(),
                         moments -> task.images.image(moments, mode.dynamics().tick())));
-                sure.set(forest.difference(stillWithSwitch(mode), sure.get()));
+                sure.set(forest.difference(idleWithEdge(mode), sure.get()));
                 if (sure.get() != Forest.EMPTY) {
                     targets.add(new Target(
                             new Goal(Goal.Kind.STANDSTILL, mode.index(), 0),
                             moments -> forest.intersection(moments, sure.get())));
                 } else {
                     sure.close();
-                    anyStandstill |=
-                            forest.intersection(stillWithSwitch(mode), reachability.states(mode)) != Forest.EMPTY;
+                    int waiting = waitingInto(mode, idleWithEdge(mode));
+                    anyStandstill |= forest.intersection(
+                                    forest.intersection(
+                                            waiting, idle.get(mode.index()).get()),
+                                    reachability.states(mode))
+                            != Forest.EMPTY;
                 }
             }
         }
@@ -82,19 +90,29 @@ final class Standstills {
         return targets;
     }
 
-    private int stillWithSwitch(Mode mode) {
-        return withOpenSwitch(mode, idle.get(mode.index()).get());
+    private int idleWithEdge(Mode mode) {
+        return withEdge(mode, idle.get(mode.index()).get());
     }
 
-    /** Returns the last moments of the states without a step, but for those that a switch takes out to movement. */
-    private int stuck(Mode mode) {
-        int stuck = task.stuck(mode, reachability.moments(mode));
+    /** Returns the last moments of the states without a step that falls due, unless a switch leads out to movement. */
+    private int idleEnds(Mode mode) {
+        int moments = reachability.moments(mode);
+        int urgent = forest.difference(moments, task.images.image(moments, mode.patient()));
+        int ends = task.model.hasAnytimeOrUrgent()
+                ? without(
+                        forest.union(task.settled(mode, moments), urgent),
+                        task.relations.test(mode.dynamics().dueStep(), (_, value) -> value))
+                : task.stuck(mode, moments);
         for (Passage passage : task.leaving(mode)) {
             if (leadsToMovement(passage)) {
-                stuck = forest.difference(stuck, task.images.image(stuck, passage.guard()));
+                ends = without(ends, passage.guard());
             }
         }
-        return stuck;
+        return ends;
+    }
+
+    private int without(int moments, Relation filter) {
+        return forest.difference(moments, task.images.image(moments, filter));
     }
 
     private boolean leadsToMovement(Passage passage) {
@@ -109,13 +127,23 @@ final class Standstills {
         Forest.Root source = idle.get(passage.source());
         int moving = forest.difference(
                 task.cross(passage, source.get()), idle.get(passage.target()).get());
-        if (moving == Forest.EMPTY) {
-            return false;
-        }
-        int escaping = waitingInto(task.modes.get(passage.source()), task.uncross(passage, source.get(), moving));
-        source.set(forest.difference(source.get(), escaping));
-        escaped.get(passage.source()).add(escaping);
-        return true;
+        return remove(task.modes.get(passage.source()), task.uncross(passage, source.get(), moving));
+    }
+
+    /** Likewise for the steps of idle moments, which are those of anytime transitions. */
+    private boolean removeEscapesByStep(Mode mode) {
+        int moments = idle.get(mode.index()).get();
+        int moving =
+                forest.difference(task.images.image(moments, mode.dynamics().step()), moments);
+        return remove(mode, task.images.sources(moments, mode.dynamics().step(), moving));
+    }
+
+    private boolean remove(Mode mode, int escapes) {
+        int escaping = waitingInto(mode, escapes);
+        Forest.Root moments = idle.get(mode.index());
+        moments.set(forest.difference(moments.get(), escaping));
+        escaped.get(mode.index()).add(escaping);
+        return escaping != Forest.EMPTY;
     }
 
     /** Returns some moments, and all those that wait into them. It may tidy the forest. */
@@ -138,11 +166,11 @@ final class Standstills {
         }
     }
 
-    private int withOpenSwitch(Mode mode, int moments) {
-        int open = Forest.EMPTY;
+    private int withEdge(Mode mode, int moments) {
+        int dead = mode.saturation().blocked(moments);
         for (Passage passage : task.leaving(mode)) {
-            open = forest.union(open, task.images.image(moments, passage.guard()));
+            dead = without(dead, passage.guard());
         }
-        return open;
+        return forest.difference(moments, dead);
     }
 }

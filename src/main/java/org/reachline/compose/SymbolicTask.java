@@ -19,6 +19,7 @@ import org.reachline.compose.relation.Carry;
 import org.reachline.compose.relation.Dynamics;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.task.Task;
@@ -43,9 +44,17 @@ final class SymbolicTask {
         entries = task.entries();
         seeksStandstill = task.seeksStandstill();
         model = task.model();
+        List<List<Integer>> switchesBySource = model.switchesBySource();
         for (LevelLayout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());
-            Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, forest.meter);
+            FormulaFilters filters = new FormulaFilters(layout, relations);
+            Relation patient = filters.of(new Formula.And(switchesBySource.get(modes.size()).stream()
+                    .map(model.switches()::get)
+                    .filter(Switch::urgent)
+                    .<Formula>map(change -> new Formula.Not(change.guard()))
+                    .toList()));
+            Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, forest.meter)
+                    .waitingOnlyIn(patient, relations);
             Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
             modes.add(new Mode(
                     modes.size(),
@@ -55,7 +64,8 @@ final class SymbolicTask {
                     saturation,
                     new BackwardSaturation(forest, dynamics.stepsByLevel()),
                     relations.unchanging(dynamics.tick(), _ -> true),
-                    new FormulaFilters(layout, relations),
+                    patient,
+                    filters,
                     layout.levels().stream().map(MarkedPlaces::new).toList()));
         }
         for (Switch change : model.switches()) {
@@ -87,11 +97,16 @@ final class SymbolicTask {
     }
 
     /**
-     * Returns the moments after which no step ever comes. A transition that is feasible stays so until it is due, so
+     * Returns the moments at rest after which no step ever comes. A transition that is feasible stays so until it is due, so
      * the states that wait into such a moment have no step either.
      */
     int stuck(Mode mode, int moments) {
-        return mode.saturation().blocked(images.image(moments, mode.still()));
+        return mode.saturation().blocked(settled(mode, moments));
+    }
+
+    /** Returns the moments at which waiting changes nothing, and no urgent switch is open. */
+    int settled(Mode mode, int moments) {
+        return images.image(images.image(moments, mode.still()), mode.patient());
     }
 
     /** Returns one vector for each marking of some moments. Its clocks mean nothing. */

@@ -100,6 +100,7 @@ public final class GrowingSpace {
         List<List<Literal>> due = new ArrayList<>();
         for (LocalTransition transition : net.transitions()) {
             if (transition.spontaneous()
+                    && !transition.anytime()
                     && transition.enabled(state)
                     && !(windows && Transition.Take.mayLinger(transition.takes(), state))) {
                 due.add(transition.conditions());

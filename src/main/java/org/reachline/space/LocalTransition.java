@@ -16,7 +16,8 @@ record LocalTransition(
         List<Transition.Put> puts,
         List<Transition.Test> tests,
         List<Literal> conditions,
-        List<Trigger> triggers) {
+        List<Trigger> triggers,
+        boolean anytime) {
     /** Present when one of the component's own drivers fires, or the event input holds. */
     record Trigger(List<Integer> drivers, int input) {
         static final int NO_INPUT = -1;

@@ -76,7 +76,8 @@ final class NetCutter {
                 conditions.add(new Literal(input(new Input.Condition(test.place(), test.threshold())), test.atLeast()));
             }
         }
-        return new LocalTransition(takes, puts, List.copyOf(tests), List.copyOf(conditions), triggers(transition));
+        return new LocalTransition(
+                takes, puts, List.copyOf(tests), List.copyOf(conditions), triggers(transition), transition.anytime());
     }
 
     private List<Trigger> triggers(Transition transition) {

@@ -16,7 +16,7 @@ import org.reachline.model.State;
 
 /** The stored form of a space and of its key. Written by hand since it is read on the way to every first answer. */
 final class SpaceFormat {
-    private static final byte[] KIND_AND_VERSION = "space 1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] KIND_AND_VERSION = "space 2\n".getBytes(StandardCharsets.US_ASCII);
     private static final List<Action.Kind> KINDS = List.of(Action.Kind.START, Action.Kind.REACT, Action.Kind.WAIT);
 
     private SpaceFormat() {}
@@ -72,6 +72,7 @@ final class SpaceFormat {
             out.writeInt(test.threshold());
             out.writeBoolean(test.atLeast());
         });
+        out.writeBoolean(transition.anytime());
         writeLiterals(out, transition.conditions());
         writeList(out, transition.triggers(), trigger -> {
             writeList(out, trigger.drivers(), out::writeInt);

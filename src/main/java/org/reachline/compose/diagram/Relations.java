@@ -92,6 +92,27 @@ public final class Relations implements AutoCloseable {
         });
     }
 
+    /** Returns the pairs of a relation whose first vector passes a filter, which has at most one arc for each value. */
+    public Relation where(Relation relation, Relation filter) {
+        return where(relation, filter, new HashMap<>());
+    }
+
+    private Relation where(Relation relation, Relation filter, Map<List<Relation>, Relation> known) {
+        if (filter == Relation.IDENTITY || relation == Relation.IDENTITY) {
+            return filter == Relation.IDENTITY ? relation : filter;
+        }
+        return known.computeIfAbsent(
+                List.of(relation, filter),
+                _ -> of(value -> {
+                    Arc passed = filter.arcs(value);
+                    Arc all = Arc.END;
+                    for (Arc arc = relation.arcs(value); passed != Arc.END && arc != Arc.END; arc = arc.next) {
+                        all = new Arc(arc.target, where(arc.below, passed.below, known), arc.labels, all);
+                    }
+                    return all;
+                }));
+    }
+
     /** Returns the pairs of a relation over whole vectors that do not change the given levels. */
     public Relation unchanging(Relation relation, IntPredicate levels) {
         return derive(

@@ -64,13 +64,13 @@ final class PlaceLayouts {
         orders.add(ofUnits.arrange(HEURISTICS.get(heuristicsUsed++).order().apply(ofUnits)));
     }
 
-    /** Whether a model is one configuration with places, and without time, events or concurrent firing. */
+    /** Whether a model is one configuration with places, and without time, events, anytime transitions or concurrent firing. */
     static boolean suit(Model model) {
         Configuration net = model.configurations().getFirst();
         return model.configurations().size() == 1
                 && model.rules().firing() == Rules.Firing.SINGLE
                 && !net.places().isEmpty()
-                && net.transitions().stream().allMatch(Transition::spontaneous)
+                && net.transitions().stream().allMatch(Transition::fallsDue)
                 && Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0);
     }
 

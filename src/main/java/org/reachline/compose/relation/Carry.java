@@ -3,6 +3,7 @@ package org.reachline.compose.relation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +13,18 @@ import org.reachline.compose.diagram.Reshaping;
 import org.reachline.compose.diagram.ValueMap;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.model.State;
 import org.reachline.model.Switch;
 
 /** What a switch does to states: kept levels carry over, and the target's other levels start as declared. */
 public final class Carry {
-    private final Map<Integer, Reshaping.Carried> bySource = new TreeMap<>();
+    private final BitSet withClocks = new BitSet();
     private final Reshaping reshaping;
 
     public Carry(Switch change, LevelLayout source, LevelLayout target, Forest forest) {
+        Map<Integer, Reshaping.Carried> bySource = new TreeMap<>();
+        BitSet restarted = new BitSet();
+        change.kept().forEach(kept -> restarted.set(kept.source(), !kept.keepsClock()));
         Map<Integer, Integer> origins = new HashMap<>();
         change.kept().forEach(kept -> origins.put(kept.target(), kept.source()));
         Map<Integer, Integer> sourceLevels = new HashMap<>();
@@ -39,8 +44,12 @@ public final class Carry {
                 int sourceLevel = requireNonNull(sourceLevels.get(places.getFirst()));
                 Level from = source.levels().get(sourceLevel);
                 int[] locals = places.stream().mapToInt(from.places()::indexOf).toArray();
-                ValueMap translation =
-                        new ValueMap(value -> to.value(from.state(value).select(locals)));
+                boolean keepsClocks = !restarted.get(places.getFirst());
+                withClocks.set(sourceLevel, keepsClocks);
+                ValueMap translation = new ValueMap(value -> {
+                    State kept = from.state(value).select(locals);
+                    return to.value(keepsClocks ? kept : new State(0, kept.marking(), new long[locals.length]));
+                });
                 bySource.put(sourceLevel, new Reshaping.Carried(sourceLevel, level, translation));
             }
         }
@@ -48,8 +57,8 @@ public final class Carry {
                 forest, List.copyOf(bySource.values()), target.levels().size());
     }
 
-    public boolean keeps(int sourceLevel) {
-        return bySource.containsKey(sourceLevel);
+    public boolean keepsClocks(int sourceLevel) {
+        return withClocks.get(sourceLevel);
     }
 
     public int image(int states) {

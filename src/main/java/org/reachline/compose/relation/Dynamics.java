@@ -17,20 +17,28 @@ import org.reachline.model.Rules;
  *     twice
  * @param step every step exactly once, over whole states
  * @param delayedStep likewise, only the steps that can follow a wait
- * @param tick one unit of waiting where nothing is due; the identity if the configuration has no clocks
+ * @param dueStep likewise, only the steps without an {@code anytime} transition
+ * @param tick one unit of waiting where nothing is due and no urgent switch is open; the identity if the configuration has no clocks
  */
-public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Relation delayedStep, Relation tick) {
+public record Dynamics(
+        List<Optional<Relation>> stepsByLevel, Relation step, Relation delayedStep, Relation dueStep, Relation tick) {
     public static Dynamics of(
             Configuration configuration, Rules rules, LevelLayout layout, Relations relations, Meter meter) {
         return switch (layout) {
             case LevelLayout.OfPlaces places -> {
                 Steps steps =
                         Steps.of(new PlaceSteps(places.levels(), relations).byLevel(places.transitions()), relations);
-                yield new Dynamics(steps.byLevel(), steps.whole(), relations.union(List.of()), Relation.IDENTITY);
+                yield new Dynamics(
+                        steps.byLevel(), steps.whole(), relations.union(List.of()), steps.whole(), Relation.IDENTITY);
             }
             case LevelLayout.OfComponents components ->
                 ofComponents(configuration, rules, new Wiring(configuration, components.levels()), relations, meter);
         };
+    }
+
+    /** Returns these dynamics with time passing only in the states that a filter keeps. */
+    public Dynamics waitingOnlyIn(Relation filter, Relations relations) {
+        return timed() ? new Dynamics(stepsByLevel, step, delayedStep, dueStep, relations.where(tick, filter)) : this;
     }
 
     public boolean timed() {
@@ -41,10 +49,14 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
             Configuration configuration, Rules rules, Wiring wiring, Relations relations, Meter meter) {
         Constraints constraints = new Constraints(meter);
         List<Integer> spontaneous = wiring.spontaneous();
-        // A starter without a timed arc is due as soon as it is feasible, and waiting makes none feasible.
+        List<Integer> fallingDue = spontaneous.stream()
+                .filter(starter -> wiring.transition(starter).fallsDue())
+                .toList();
+        // Any other starter is due as soon as it is feasible, and waiting does not make it feasible.
         List<Integer> delayed = spontaneous.stream()
-                .filter(starter -> wiring.transition(starter).takes().stream()
-                        .anyMatch(take -> take.earliest() > 0 || take.hasDeadline()))
+                .filter(starter -> wiring.transition(starter).anytime()
+                        || wiring.transition(starter).takes().stream()
+                                .anyMatch(take -> take.earliest() > 0 || take.hasDeadline()))
                 .toList();
         Steps steps = Steps.startingWith(spontaneous, rules.firing(), wiring, relations, constraints);
         boolean timed = Arrays.stream(configuration.clockStops()).anyMatch(stop -> stop > 0);
@@ -53,6 +65,10 @@ public record Dynamics(List<Optional<Relation>> stepsByLevel, Relation step, Rel
                 steps.whole(),
                 Steps.startingWith(delayed, rules.firing(), wiring, relations, constraints)
                         .whole(),
+                fallingDue.equals(spontaneous)
+                        ? steps.whole()
+                        : Steps.startingWith(fallingDue, rules.firing(), wiring, relations, constraints)
+                                .whole(),
                 timed ? JointMove.tick(wiring, relations, constraints) : Relation.IDENTITY);
     }
 }

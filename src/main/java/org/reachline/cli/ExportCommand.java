@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.Files;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.JobWatcher;
@@ -18,7 +21,7 @@ import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.Limits;
-import org.reachline.cli.output.OutputFile;
+import org.reachline.cli.output.ExportFile;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.export.GraphExport;
 import org.reachline.model.Model;
@@ -51,15 +54,21 @@ final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--format",
             paramLabel = "aut|dot",
-            description = "Default: dot for a FILE that ends in .dot or .gv, else aut.")
+            description = "Default: by the extension of FILE (.aut, .dot or .gv), and aut if it has none.")
     private GraphExport.@Nullable Format format;
 
     @Option(
             names = {"-o", "--output"},
             required = true,
             paramLabel = "FILE",
-            description = "Appears only when it is complete.")
+            description = "Appears only when it is complete. It is gzipped if it ends in .gz; - is standard output.")
     private Path output;
+
+    @Option(
+            names = "--markings",
+            paramLabel = "FILE",
+            description = "Also write a table of each state's marking and findings.")
+    private @Nullable Path markings;
 
     @Option(names = "--json", description = "Print the check's result as JSON.")
     private boolean json;
@@ -74,21 +83,24 @@ final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "export needs the whole graph, so it cannot --fail-fast");
+        checkArgument(!output.equals(markings), "the graph and the markings need a file each");
+        GraphExport.Format chosen = format != null ? format : formatByExtension();
         if (model != null && job == null) {
             try (Checks checks = venue.open(options)) {
-                return export(checks.start(model));
+                return export(checks.start(model), chosen);
             }
         }
         checkArgument(model == null && job != null, "give either a MODEL or --job ID");
         try (ClusterClient client = venue.connection().open();
                 JobWatcher watcher = new JobWatcher(client)) {
-            return export(watcher.await(CompletableFuture.completedFuture(job)));
+            return export(watcher.await(CompletableFuture.completedFuture(job)), chosen);
         }
     }
 
-    private int export(Ticket ticket) throws IOException {
+    private int export(Ticket ticket, GraphExport.Format chosen) throws IOException {
         PrintWriter err = spec.commandLine().getErr();
-        try (OutputFile file = new OutputFile(output)) {
+        try (ExportFile file = new ExportFile(output);
+                ExportFile table = markings == null ? null : new ExportFile(markings)) {
             Result result;
             try (ProgressLine _ = ProgressLine.of(err, List.of(ticket))) {
                 result = ticket.result().join();
@@ -100,29 +112,49 @@ final class ExportCommand implements Callable<Integer> {
                 err.println(TextReport.of(result, ticket.model()));
                 return result instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(result);
             }
-            long edges = write(ticket.model().get(), complete, file);
-            file.commit();
+            long edges = write(ticket.model().get(), complete, chosen, file, table);
             err.println(Printable.line("%s: %s, %s"
                     .formatted(output, Words.count(complete.states(), "state"), Words.count(edges, "edge"))));
             return ExitCode.CLEAN;
         }
     }
 
-    private long write(Model checked, Result.Complete result, OutputFile file) throws IOException {
+    private long write(
+            Model checked,
+            Result.Complete result,
+            GraphExport.Format chosen,
+            ExportFile file,
+            @Nullable ExportFile table)
+            throws IOException {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
         Limits limits = venue.limits();
-        GraphExport export =
-                new GraphExport(checked, limits.threads(), new MemoryPool(limits.memoryBytes()), progress::set);
+        GraphExport export = new GraphExport(
+                checked,
+                result.failedProperties().stream().map(PropertyResult::name).collect(Collectors.toSet()),
+                limits.threads(),
+                new MemoryPool(limits.memoryBytes()),
+                progress::set);
         try (ProgressLine _ = new ProgressLine(
                 spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {
-            return export.write(result.states(), result.edges(), format(), file.stream());
+            long edges = export.write(result.states(), result.edges(), chosen, file.stream());
+            if (table != null) {
+                export.writeMarkings(result.states(), table.stream());
+                table.commit();
+            }
+            file.commit();
+            return edges;
         }
     }
 
-    private GraphExport.Format format() {
-        if (format != null) {
-            return format;
-        }
-        return output.toString().matches(".*\\.(dot|gv)") ? GraphExport.Format.DOT : GraphExport.Format.AUT;
+    private GraphExport.Format formatByExtension() {
+        String extension = Files.getFileExtension(output.toString().replaceFirst("\\.gz$", ""));
+        return switch (extension) {
+            case "", "aut" -> GraphExport.Format.AUT;
+            case "dot", "gv" -> GraphExport.Format.DOT;
+            default ->
+                throw new IllegalArgumentException(
+                        "export does not write .%s files; end the name in .aut, .dot or .gv, or give --format"
+                                .formatted(extension));
+        };
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.export;
 
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -8,8 +9,9 @@ import org.reachline.model.State;
 import org.reachline.report.Markings;
 import org.reachline.report.Printable;
 
-/** Graphviz's format. A state shows its configuration and marked places, and is red if it is a deadlock. */
-record DotWriter(Model model) implements GraphWriter {
+/** Graphviz's format. A state shows its configuration and marked places, and is red if it is a deadlock.
+ * Other findings are named beside it, and make it orange. */
+record DotWriter(Model model, Supplier<StateFindings> findings) implements GraphWriter {
     /** Graphviz refuses a line of 16,384 bytes, and cannot lay out far shorter ones. Lines end at a space if they can. */
     private static final Pattern LINE = Pattern.compile(".{1,120}$|.{0,119} |.{120}");
 
@@ -27,7 +29,10 @@ record DotWriter(Model model) implements GraphWriter {
                         Markings.describe(model, state).stream())
                 .map(DotWriter::escape)
                 .collect(Collectors.joining("\\n"));
-        return "  " + number + " [label=\"" + label + (deadlock ? "\", color=red" : "\"")
+        String found = findings.get().in(state).stream().map(DotWriter::escape).collect(Collectors.joining("\\n"));
+        return "  " + number + " [label=\"" + label + '"'
+                + (found.isEmpty() ? "" : ", xlabel=\"" + found + '"')
+                + (deadlock ? ", color=red" : found.isEmpty() ? "" : ", color=orange")
                 + (number == 0 ? ", peripheries=2];\n" : "];\n");
     }
 

@@ -7,7 +7,9 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Model;
 import org.reachline.report.Words;
@@ -15,8 +17,14 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 
-/** Streams the state graph of a checked model, and fails unless it has the very counts that the check reported. */
-public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
+/**
+ * Streams the state graph of a checked model, and fails unless it has the very counts that the check reported. Every
+ * walk numbers the states alike.
+ *
+ * @param failedProperties the built-in properties whose failing states are to be marked
+ */
+public record GraphExport(
+        Model model, Set<String> failedProperties, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
     public static final int MOST_STATES = 1_000_000_000;
 
     private static final int BUFFER_BYTES = 1 << 16;
@@ -34,19 +42,13 @@ public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<
      */
     public long write(BigInteger states, @Nullable BigInteger edges, Format format, OutputStream output)
             throws IOException {
-        if (states.compareTo(BigInteger.valueOf(MOST_STATES)) > 0) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.STATE_LIMIT,
-                    "the graph has " + Words.count(states, "state") + ", and export writes at most "
-                            + Words.number(MOST_STATES));
-        }
-        int stateCount = states.intValueExact();
+        int stateCount = withinLimit(states);
         long edgeCount = edges == null
                 ? walk(stateCount, new AutWriter(), OutputStream.nullOutputStream())
                 : edges.longValueExact();
         GraphWriter writer = switch (format) {
             case AUT -> new AutWriter();
-            case DOT -> new DotWriter(model);
+            case DOT -> new DotWriter(model, findings());
         };
         OutputStream text = new BufferedOutputStream(output, BUFFER_BYTES);
         text.write(writer.beginning(stateCount, edgeCount).getBytes(UTF_8));
@@ -55,6 +57,29 @@ public record GraphExport(Model model, int threads, MemoryPool memory, Consumer<
         text.write(writer.ending().getBytes(UTF_8));
         text.flush();
         return written;
+    }
+
+    /** Writes a table of the states, with their markings and findings. */
+    public void writeMarkings(BigInteger states, OutputStream output) throws IOException {
+        GraphWriter writer = new MarkingsWriter(model, findings());
+        OutputStream text = new BufferedOutputStream(output, BUFFER_BYTES);
+        text.write(writer.beginning(withinLimit(states), 0).getBytes(UTF_8));
+        walk(withinLimit(states), writer, text);
+        text.flush();
+    }
+
+    private Supplier<StateFindings> findings() {
+        return ThreadLocal.withInitial(() -> new StateFindings(model, failedProperties))::get;
+    }
+
+    private static int withinLimit(BigInteger states) {
+        if (states.compareTo(BigInteger.valueOf(MOST_STATES)) > 0) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT,
+                    "the graph has " + Words.count(states, "state") + ", and export writes at most "
+                            + Words.number(MOST_STATES));
+        }
+        return states.intValueExact();
     }
 
     private long walk(int states, GraphWriter writer, OutputStream output) throws IOException {

@@ -2,13 +2,16 @@ package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.testing.Models;
@@ -73,16 +76,53 @@ class ExportCommandTest {
         assertThat(old).hasContent("old");
     }
 
-    private Run export(String text, String output) throws IOException {
+    @Test
+    void anUnknownExtensionIsRefusedUnlessTheFormatIsGiven() throws IOException {
+        assertThat(export(Models.PUSHER, "graph.svg").expect(2).err()).contains("does not write .svg files");
+        assertThat(outputs).isEmptyDirectory();
+
+        export(Models.PUSHER, "graph.txt", "--format=aut").expect(0);
+        assertThat(outputs.resolve("graph.txt")).content().startsWith("des (0, 9, 8)");
+    }
+
+    @Test
+    void aNameThatEndsInGzIsGzipped() throws IOException {
+        export(Models.PUSHER, "graph.dot").expect(0);
+        export(Models.PUSHER, "graph.dot.gz").expect(0);
+
+        try (InputStream unzipped = new GZIPInputStream(Files.newInputStream(outputs.resolve("graph.dot.gz")))) {
+            assertThat(unzipped).hasBinaryContent(Files.readAllBytes(outputs.resolve("graph.dot")));
+        }
+    }
+
+    @Test
+    void statesAreMarkedWithTheirFindings() throws IOException {
+        Path table = outputs.resolve("states.tsv");
+
+        export("""
+                module Gate { place idle = 1, jammed, crushed  invariant whole : not crushed
+                  transition jam : idle -> jammed  transition crush : idle -> 2 * crushed }
+                configuration C { instance gate : Gate }
+                switch retry : C -> C when gate.jammed keep gate
+                """, "graph.dot", "--markings=" + table).expect(0);
+
+        assertThat(Files.readAllLines(table))
+                .containsExactly(
+                        "state\tconfiguration\tmarking\tfindings",
+                        "0\tC\tgate.idle\t",
+                        "1\tC\tgate.jammed\tproperty no_standstill",
+                        "2\tC\t2*gate.crushed\tdeadlock, invariant gate.whole");
+        assertThat(Files.readAllLines(outputs.resolve("graph.dot")))
+                .contains(
+                        "  1 [label=\"C\\ngate.jammed\", xlabel=\"property no_standstill\", color=orange];",
+                        "  2 [label=\"C\\n2*gate.crushed\", xlabel=\"invariant gate.whole\", color=red];");
+    }
+
+    private Run export(String text, String output, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
-        return Run.of(
-                "export",
-                model,
-                "--data",
-                folder.resolve("data"),
-                "--max-states",
-                "1e4",
-                "-o",
-                outputs.resolve(output));
+        Object[] command = {
+            "export", model, "--data", folder.resolve("data"), "--max-states", "1e4", "-o", outputs.resolve(output)
+        };
+        return Run.of(ObjectArrays.concat(command, options, Object.class));
     }
 }

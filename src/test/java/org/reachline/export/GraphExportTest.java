@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,7 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
+import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
@@ -59,14 +61,16 @@ class GraphExportTest {
 
     @Test
     void everyEdgeIsOneOfThePlainInterpreters() throws IOException {
-        for (int seed = 30; seed < 60; seed++) {
-            Model model = RandomModels.model(seed);
-            long states = PlainExplorer.explore(Task.of(model)).shares().stream()
+        for (int seed = 30; seed < 260; seed++) {
+            Model model = seed < 60 ? RandomModels.model(seed) : wholeLanguage(seed);
+            List<Share> shares = PlainExplorer.explore(Task.of(model)).shares();
+            long states = shares.stream()
                     .mapToLong(share -> share.states().longValue())
                     .sum();
+            BigInteger edges = shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add);
             Interpreter interpreter = new Interpreter(model);
             Map<String, State> numbered = new HashMap<>(Map.of("0", interpreter.initial()));
-            Matcher line = EDGE.matcher(export(model, 2, states, null));
+            Matcher line = EDGE.matcher(export(model, 2, states, edges));
             while (line.find()) {
                 State source = numbered.get(line.group(1));
                 long delay = Long.parseLong(line.group(2));
@@ -116,6 +120,16 @@ class GraphExportTest {
                 .hasMessageContaining("out of memory");
     }
 
+    private static Model wholeLanguage(long seed) {
+        return LongStream.iterate(100 * seed, next -> next + 1)
+                .mapToObj(next ->
+                        Models.parse(DenseModels.sampleOfWholeLanguage(next).text()))
+                .filter(model -> PlainExplorer.tryExplore(Task.of(model), DenseModels.STATE_LIMIT)
+                        .isPresent())
+                .findFirst()
+                .orElseThrow();
+    }
+
     private static <T> List<Integer> indexes(List<String> names, List<T> items, Function<T, String> name) {
         List<String> all = items.stream().map(name).toList();
         return names.stream().map(all::indexOf).sorted().toList();
@@ -123,7 +137,7 @@ class GraphExportTest {
 
     private static String export(Model model, int threads, long states, BigInteger edges) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        new GraphExport(model, threads, new MemoryPool(1 << 26), _ -> {})
+        new GraphExport(model, Set.of(), threads, new MemoryPool(1 << 26), _ -> {})
                 .write(BigInteger.valueOf(states), edges, GraphExport.Format.AUT, output);
         return output.toString(UTF_8);
     }

@@ -1,0 +1,36 @@
+package org.reachline.cli.output;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+
+/** An {@link OutputFile} that is gzipped if its name ends in {@code .gz}. The name {@code -} is standard output. */
+public final class ExportFile implements AutoCloseable {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final OutputFile file;
+    private final OutputStream stream;
+
+    /** Fails at once if the file could not be written. */
+    public ExportFile(Path name) throws IOException {
+        file = new OutputFile(name.toString().equals("-") ? Path.of("/dev/stdout") : name);
+        stream = name.toString().endsWith(".gz") ? new GZIPOutputStream(file.stream(), BUFFER_BYTES) : file.stream();
+    }
+
+    public OutputStream stream() {
+        return stream;
+    }
+
+    public void commit() throws IOException {
+        if (stream instanceof GZIPOutputStream gzip) {
+            gzip.finish();
+        }
+        file.commit();
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

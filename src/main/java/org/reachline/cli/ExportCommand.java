@@ -132,7 +132,7 @@ final class ExportCommand implements Callable<Integer> {
                 checked,
                 result.failedProperties().stream().map(PropertyResult::name).collect(Collectors.toSet()),
                 limits.threads(),
-                new MemoryPool(limits.memoryBytes()),
+                MemoryPool.ofProcess(limits.memoryBytes()),
                 progress::set);
         try (ProgressLine _ = new ProgressLine(
                 spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {

@@ -1,35 +1,110 @@
 package org.reachline.task;
 
-import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.math.LongMath;
 
-/** The bytes that the engines of one process may hold between them. Thread-safe. */
+/**
+ * The bytes that the engines of one process may hold between them, on the heap and off it. Thread-safe.
+ *
+ * <p>The pool of a process gives two more guarantees. What it grants on the heap leaves room there for the rest of the
+ * program. And the heap with its garbage, plus what is off it, stays within the larger of the heap's own limit and the
+ * pool's limit with that room.
+ */
 public final class MemoryPool {
+    /** Large arrays live in the old part of the heap. */
+    private static final double OLD_SHARE = 0.9;
+
+    /** For models, messages and the catalog's index. A small heap spares a quarter. */
+    private static final long SPARE_HEAP_BYTES = 256 << 20;
+
+    /** The spare heap and the young part. */
+    private static final long OVERHEAD_BYTES = 2 * SPARE_HEAP_BYTES;
+
     private final long limitBytes;
-    private final AtomicLong usedBytes = new AtomicLong();
+    private final Heap heap;
+    private final long heapLimitBytes;
+    private final long processLimitBytes;
+    private volatile long usedBytes;
+    private long offHeapBytes;
 
+    /** Makes a pool that knows no limit but its own. */
     public MemoryPool(long limitBytes) {
+        this(limitBytes, Heap.BOUNDLESS);
+    }
+
+    MemoryPool(long limitBytes, Heap heap) {
         this.limitBytes = limitBytes;
+        this.heap = heap;
+        heapLimitBytes = roomIn(heap.largestBytes());
+        processLimitBytes = Math.max(heap.largestBytes(), LongMath.saturatedAdd(limitBytes, OVERHEAD_BYTES));
     }
 
-    /** Takes bytes from the pool, or throws {@link NoVerdictException} and takes none. */
-    public void reserve(long bytes) {
-        if (usedBytes.addAndGet(bytes) > limitBytes) {
-            release(bytes);
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.OUT_OF_MEMORY,
-                    "out of memory: the limit of " + (limitBytes >> 20) + " MiB is reached");
+    public static MemoryPool ofProcess(long limitBytes) {
+        return new MemoryPool(limitBytes, new JavaHeap());
+    }
+
+    /** Returns how much of a heap a pool may grant. */
+    public static long roomIn(long heapBytes) {
+        return (long) (OLD_SHARE * heapBytes) - Math.min(SPARE_HEAP_BYTES, heapBytes / 4);
+    }
+
+    /** Returns the size of a heap that has room for a whole pool. */
+    public static long heapFor(long limitBytes) {
+        return (long) Math.ceil((limitBytes + SPARE_HEAP_BYTES) / OLD_SHARE);
+    }
+
+    /** Takes bytes for use on the heap, or throws {@link NoVerdictException} and takes none. */
+    public synchronized void reserve(long bytes) {
+        requireWithin(limitBytes, usedBytes + bytes, "the limit of %d MiB is reached");
+        requireWithin(heapLimitBytes, usedBytes - offHeapBytes + bytes, "the Java heap has room for only %d MiB");
+        if (offHeapBytes > 0) {
+            makeRoomInProcess(bytes);
         }
+        usedBytes += bytes;
     }
 
-    public void release(long bytes) {
-        usedBytes.addAndGet(-bytes);
+    public synchronized void release(long bytes) {
+        usedBytes -= bytes;
+    }
+
+    /** Takes bytes for use off the heap, or throws {@link NoVerdictException} and takes none. */
+    public synchronized void reserveOffHeap(long bytes) {
+        requireWithin(limitBytes, usedBytes + bytes, "the limit of %d MiB is reached");
+        makeRoomInProcess(bytes);
+        usedBytes += bytes;
+        offHeapBytes += bytes;
+    }
+
+    public synchronized void releaseOffHeap(long bytes) {
+        usedBytes -= bytes;
+        offHeapBytes -= bytes;
     }
 
     public long usedBytes() {
-        return usedBytes.get();
+        return usedBytes;
     }
 
     public long limitBytes() {
         return limitBytes;
+    }
+
+    /** Returns the most that can be granted in any form. */
+    public long surelyGrantedBytes() {
+        return Math.min(limitBytes, heapLimitBytes);
+    }
+
+    private void makeRoomInProcess(long bytes) {
+        if (heap.takenBytes() + offHeapBytes + bytes > processLimitBytes) {
+            heap.shrink();
+            requireWithin(
+                    processLimitBytes, heap.takenBytes() + offHeapBytes + bytes, "the process's %d MiB are in use");
+        }
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // Every caller gives a constant.
+    private static void requireWithin(long limit, long bytes, String cause) {
+        if (bytes > limit) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + cause.formatted(limit >> 20));
+        }
     }
 }

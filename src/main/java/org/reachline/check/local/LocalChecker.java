@@ -66,7 +66,7 @@ public final class LocalChecker implements AutoCloseable {
     }
 
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
-        MemoryPool memory = new MemoryPool(memoryBytes);
+        MemoryPool memory = MemoryPool.ofProcess(memoryBytes);
         planner = new Planner(store, memory);
         explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces());
         runner = new LocalRunner(

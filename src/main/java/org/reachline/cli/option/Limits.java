@@ -5,12 +5,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.process.Machine;
+import org.reachline.task.MemoryPool;
 import picocli.CommandLine.Option;
 
 /** How much of the machine a local check or a node may use. */
 public final class Limits {
     private static final int MOST_THREADS = 1_024;
-    private static final double DEFAULT_MEMORY_SHARE = 0.7;
+
+    /** The usable part of the heap that the launcher gives. The default pool fits into that, and the rest is for the JVM and the system. */
+    private static final double HEAP_SHARE = 0.72;
 
     @Option(
             names = "--threads",
@@ -42,7 +45,7 @@ public final class Limits {
         if (memoryBytes != null) {
             return memoryBytes;
         }
-        return (long) (Machine.memoryBytes() * DEFAULT_MEMORY_SHARE);
+        return MemoryPool.roomIn((long) (Machine.memoryBytes() * HEAP_SHARE));
     }
 
     public long memoryBytesOr(long absent) {

@@ -40,7 +40,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private volatile List<Peer> storeNodes = List.of();
 
     public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
-        memory = new MemoryPool(memoryBytes);
+        memory = MemoryPool.ofProcess(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);

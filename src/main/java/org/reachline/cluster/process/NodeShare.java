@@ -1,5 +1,7 @@
 package org.reachline.cluster.process;
 
+import org.reachline.task.MemoryPool;
+
 /** One node's part of a machine that it shares with others. */
 record NodeShare(int threads, long memoryBytes) {
     private static final double USABLE_MEMORY = 0.75;
@@ -10,7 +12,7 @@ record NodeShare(int threads, long memoryBytes) {
     private static final long LEAST_MEMORY_BYTES = 64 << 20;
 
     /** Room on the heap for models, and for the catalog. It is taken only when it is needed. */
-    private static final long SPARE_HEAP_BYTES = 1 << 30;
+    private static final long SPARE_HEAP_BYTES = 768 << 20;
 
     /** A larger heap would need wide pointers. */
     private static final long LARGEST_HEAP_BYTES = 30L << 30;
@@ -33,7 +35,7 @@ record NodeShare(int threads, long memoryBytes) {
     /** Returns the flags that make a JVM size itself for this share and not for the machine. */
     String javaOptions() {
         long youngBytes = Math.clamp(memoryBytes / YOUNG_FRACTION, LEAST_YOUNG_BYTES, threads * YOUNG_BYTES_PER_THREAD);
-        long heapBytes = Math.min(memoryBytes + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES);
+        long heapBytes = Math.min(MemoryPool.heapFor(memoryBytes) + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES);
         return "-XX:ActiveProcessorCount=%d -Xmn%dm -Xms%dm -Xmx%dm"
                 .formatted(threads, youngBytes >> 20, (2 * youngBytes) >> 20, heapBytes >> 20);
     }

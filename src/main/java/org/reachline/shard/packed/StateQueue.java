@@ -123,11 +123,11 @@ final class StateQueue implements AutoCloseable {
         if (blocks.isEmpty() || blocks.getLast().to == blocks.getLast().capacity) {
             int bytes = Math.clamp(size * width / BLOCKS_WHILE_GROWING, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
             int capacity = Math.ceilDiv(bytes, width);
-            memory.reserve((long) capacity * width);
+            memory.reserveOffHeap((long) capacity * width);
             try {
                 blocks.add(new Block(capacity, width));
             } catch (OutOfMemoryError e) {
-                memory.release((long) capacity * width);
+                memory.releaseOffHeap((long) capacity * width);
                 throw e;
             }
         }
@@ -135,7 +135,7 @@ final class StateQueue implements AutoCloseable {
     }
 
     private void free(Block block) {
-        memory.release(block.bytes.byteSize());
+        memory.releaseOffHeap(block.bytes.byteSize());
         block.arena.close();
     }
 

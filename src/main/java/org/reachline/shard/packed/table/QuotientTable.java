@@ -50,7 +50,7 @@ final class QuotientTable implements AutoCloseable {
         window = new SlotWindow(headBytes, remainderBits);
         limit = remainderBits == 0 ? Long.MAX_VALUE : (long) (slots * MAX_LOAD);
         bytes = (slots + SPARE_SLOTS) * slotBytes + Long.BYTES;
-        memory.reserve(bytes);
+        memory.reserveOffHeap(bytes);
         arena = Arena.ofConfined();
         try {
             base = arena.allocate(bytes).address();
@@ -229,6 +229,6 @@ final class QuotientTable implements AutoCloseable {
     @Override
     public void close() {
         arena.close();
-        memory.release(bytes);
+        memory.releaseOffHeap(bytes);
     }
 }

@@ -1,0 +1,29 @@
+package org.reachline.task;
+
+/** The Java heap, as a {@link MemoryPool} sees it. */
+public interface Heap {
+    /** A heap that has room for everything and takes nothing. */
+    Heap BOUNDLESS = new Heap() {
+        @Override
+        public long largestBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public long takenBytes() {
+            return 0;
+        }
+
+        @Override
+        public void shrink() {}
+    };
+
+    /** Returns the size to which it may grow. */
+    long largestBytes();
+
+    /** Returns what it has taken from the machine, garbage and free room included. */
+    long takenBytes();
+
+    /** Gives the machine back what it does not need. That may pause the process. */
+    void shrink();
+}

@@ -12,9 +12,22 @@ import org.reachline.transport.Peer;
  * @param task the task's canonical bytes
  * @param members the nodes that explore, the coordinator first
  * @param spares other nodes that may hold copies of checkpoints when all members share a machine
+ * @param maySpill whether states go to disk when the memory is full; that is slow, so only if no more can be had
  */
 public record Assignment(
-        String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares) {
+        String run,
+        long attempt,
+        byte[] task,
+        CheckOptions options,
+        List<Member> members,
+        List<Peer> spares,
+        boolean maySpill) {
+    /** Makes an attempt that ends when the memory is full. */
+    public Assignment(
+            String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares) {
+        this(run, attempt, task, options, members, spares, false);
+    }
+
     /** A node, and how many of its threads explore. */
     public record Member(Peer peer, int threads) {}
 }

@@ -52,6 +52,16 @@ public interface Shards extends AutoCloseable {
     /** Goes back to expanding whatever is pending. */
     default void endRounds() {}
 
+    /** Does some of the work that must precede a cut, other than sending, and returns false if there was none. */
+    default boolean settle() {
+        return false;
+    }
+
+    /** Whether {@link #settle} has nothing to do. Only then are the counts exact. */
+    default boolean settled() {
+        return true;
+    }
+
     boolean hasOutgoing();
 
     /** Whether so much is outgoing that it should leave now. */

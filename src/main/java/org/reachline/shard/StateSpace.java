@@ -45,6 +45,12 @@ public interface StateSpace {
      */
     Division divide(List<Sample> samples, int owners, byte[] currentFunction);
 
+    /**
+     * Returns a function for owners that hold only some of their shards in memory. Leaving a shard then costs far more than
+     * an uneven load, so it has only a few dozen busy shards for each owner.
+     */
+    byte[] divideCoarsely(List<Sample> samples, int owners);
+
     /** Returns how many owners this many pending markings can keep busy. */
     int usefulOwners(long pendingMarkings);
 }

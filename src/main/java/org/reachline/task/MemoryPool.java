@@ -25,6 +25,7 @@ public final class MemoryPool {
     private final long processLimitBytes;
     private volatile long usedBytes;
     private long offHeapBytes;
+    private long releasedSinceShrinkingBytes;
 
     /** Makes a pool that knows no limit but its own. */
     public MemoryPool(long limitBytes) {
@@ -58,11 +59,16 @@ public final class MemoryPool {
         requireWithin(heapLimitBytes, usedBytes - offHeapBytes + bytes, "the Java heap has room for only %d MiB");
         if (offHeapBytes > 0) {
             makeRoomInProcess(bytes);
+        } else if (releasedSinceShrinkingBytes > Math.max(SPARE_HEAP_BYTES, limitBytes / 2)
+                && heap.takenBytes() - OVERHEAD_BYTES > limitBytes) {
+            // A heap with far more room than the pool would rather grow than collect the tables that were dropped.
+            shrinkHeap();
         }
         usedBytes += bytes;
     }
 
     public synchronized void release(long bytes) {
+        releasedSinceShrinkingBytes += bytes;
         usedBytes -= bytes;
     }
 
@@ -94,13 +100,17 @@ public final class MemoryPool {
 
     private void makeRoomInProcess(long bytes) {
         if (heap.takenBytes() + offHeapBytes + bytes > processLimitBytes) {
-            heap.shrink();
+            shrinkHeap();
             requireWithin(
                     processLimitBytes, heap.takenBytes() + offHeapBytes + bytes, "the process's %d MiB are in use");
         }
     }
 
-    @SuppressWarnings("AnnotateFormatMethod") // Every caller gives a constant.
+    private void shrinkHeap() {
+        heap.shrink();
+        releasedSinceShrinkingBytes = 0;
+    }
+
     private static void requireWithin(long limit, long bytes, String cause) {
         if (bytes > limit) {
             throw new NoVerdictException(

@@ -72,7 +72,7 @@ final class PracticeTasks implements Engine.TaskRequests {
         }
         List<Assignment.Member> group =
                 members.subList(0, Math.max(1, task.options().spread()));
-        AttemptSpec attempt = new AttemptSpec(OWNER, task, ++attempts, group, List.of(), group.size(), false);
+        AttemptSpec attempt = new AttemptSpec(OWNER, task, ++attempts, group, List.of(), group.size(), false, false);
         Engine.Coordinator coordinator = engines.getFirst().start(attempt, FORGETFUL);
         running.put(task.run(), coordinator);
         return coordinator.ending().whenCompleteAsync((_, _) -> drop(attempt));

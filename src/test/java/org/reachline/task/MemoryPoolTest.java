@@ -59,6 +59,17 @@ class MemoryPoolTest {
     }
 
     @Test
+    void droppedTablesDoNotMakeASmallPoolsProcessLarge() {
+        MemoryPool small = new MemoryPool(100 * MIB, heap);
+        for (int table = 0; table < 100; table++) {
+            small.reserve(50 * MIB);
+            small.release(50 * MIB);
+            heap.garbageBytes += 50 * MIB;
+            assertThat(heap.takenBytes()).isLessThan(700 * MIB);
+        }
+    }
+
+    @Test
     void aPoolLargerThanTheHeapNeverFillsIt() {
         MemoryPool large = new MemoryPool(8000 * MIB, heap);
         assertThatThrownBy(() -> large.reserve(2500 * MIB)).hasMessageContaining("heap has room for only 2444 MiB");

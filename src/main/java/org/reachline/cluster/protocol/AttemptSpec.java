@@ -13,6 +13,7 @@ import org.reachline.transport.Peer;
  * @param spares other nodes, for copies of checkpoints
  * @param mostNodes the size of the largest group that it could be given
  * @param afterFailure whether an earlier attempt failed, as opposed to being suspended
+ * @param maySpill whether its states may go to disk, since no group has enough memory
  */
 public record AttemptSpec(
         String job,
@@ -21,8 +22,9 @@ public record AttemptSpec(
         List<Assignment.Member> members,
         List<Peer> spares,
         int mostNodes,
-        boolean afterFailure) {
+        boolean afterFailure,
+        boolean maySpill) {
     public AttemptSpec withMembers(List<Assignment.Member> group) {
-        return new AttemptSpec(job, task, number, group, spares, mostNodes, afterFailure);
+        return new AttemptSpec(job, task, number, group, spares, mostNodes, afterFailure, maySpill);
     }
 }

@@ -70,7 +70,14 @@ final class Attempts {
         List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.retries.turn());
         int mostNodes = run.mayTakeMoreNodes() ? usable.size() : seats.size();
         AttemptSpec spec = new AttemptSpec(
-                run.payer().id(), run.spec, attempt.number, Seat.members(seats), spares, mostNodes, run.retries.any());
+                run.payer().id(),
+                run.spec,
+                attempt.number,
+                Seat.members(seats),
+                spares,
+                mostNodes,
+                run.retries.any(),
+                run.retries.maySpill());
         attempt.coordinator().send(new Order.Start(spec, checkpoints.entries(run.name())));
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
@@ -178,6 +185,7 @@ final class Attempts {
             run.retries.awaitMoreNodesThan(attempt.seats().size(), returnMillis.getAsLong());
             again = true;
         }
+        again = again || run.retries.allowSpilling();
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {

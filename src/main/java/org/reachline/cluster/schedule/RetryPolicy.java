@@ -29,6 +29,7 @@ final class RetryPolicy {
     private long narrowedUntilMillis = Long.MIN_VALUE;
     private int coresForMemory;
     private int nodesTooFew;
+    private boolean maySpill;
 
     /**
      * Records a failed attempt, and tells whether another is allowed.
@@ -67,6 +68,17 @@ final class RetryPolicy {
         boolean canGrow = attempt.seats().size() < largestGroup && attempt.run.mayTakeMoreNodes();
         coresForMemory = crowded ? coresOfItsNodes : coresOfItsNodes * MEMORY_GROWTH;
         return crowded || canGrow;
+    }
+
+    /** Records that no more memory can be had, and tells whether the disk is still to be tried. */
+    boolean allowSpilling() {
+        boolean untried = !maySpill;
+        maySpill = true;
+        return untried;
+    }
+
+    boolean maySpill() {
+        return maySpill;
     }
 
     /** Holds the next attempt back until there are more nodes than these, or the time is up. */

@@ -136,7 +136,8 @@ final class Balancer {
         busyNanosAtSurvey = busyNanos;
     }
 
-    private boolean waited() {
+    /** Whether enough has been done since the last survey or move for another. */
+    boolean waited() {
         return sinceSurveyNanos()
                 >= Math.max(session.environment().limits().surveyNanos(), SEARCHING_PER_PAUSE * pauseNanos);
     }

@@ -13,6 +13,7 @@ import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
+import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
 import org.reachline.shard.Sighting;
@@ -41,6 +42,7 @@ public final class Coordinator extends Actor {
     private final Roster roster;
     private final Checkpoints checkpoints;
     private final Recovery recovery;
+    private final SpillPolicy spill;
     private final Ledger ledger = new Ledger();
     private final Handle handle;
     private final long startNanos;
@@ -58,6 +60,7 @@ public final class Coordinator extends Actor {
         waves = new Waves(session, this, this::record);
         roster = new Roster(session, waves);
         checkpoints = new Checkpoints(session, this, log);
+        spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new Recovery(session, this, checkpoints, handle::members);
         startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
@@ -74,12 +77,13 @@ public final class Coordinator extends Actor {
         if (!searching) {
             return;
         }
+        roster.equip(
+                manifest.encoding(), spill.begin(handle.members(), Math.max(ledger.busyNanos(), manifest.busyNanos())));
         ledger.continueFrom(manifest);
-        roster.encodeBy(manifest.encoding());
         int useful = session.space().usefulOwners(manifest.pendingMarkings());
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
-                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, this::finish);
+                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, this::finish);
         int workers = options.spread() > 0 || !manifest.files().isEmpty() ? Integer.MAX_VALUE : 1;
         roster.enlist(
                 handle.members(),
@@ -105,7 +109,9 @@ public final class Coordinator extends Actor {
         switch (message) {
             case Message.Report report -> waves.accept(report);
             case Message.Failure failure -> {
-                if (searching || failure.reason() == NoVerdictException.Reason.CANCELLED) {
+                if (roster.isFormer(failure.sender())) {
+                    failure.sightings().forEach(ledger::add);
+                } else if (searching || failure.reason() == NoVerdictException.Reason.CANCELLED) {
                     fail(failure);
                 }
             }
@@ -123,20 +129,23 @@ public final class Coordinator extends Actor {
         if (searching && handle.suspending() && handle.progress().phase() == Progress.Phase.RESTORING) {
             throw new InterruptedAttemptException("suspended");
         }
-        Runnable afterDismissal = restart;
-        if (searching && afterDismissal != null) {
-            restart = null;
-            checkpoints.abandonDraft();
-            roster.dismissAll(() -> {
-                // What the workers noted as they left is of no concern to the new ones.
-                restart = null;
-                afterDismissal.run();
-            });
+        if (searching && restart != null) {
+            restartWith(restart);
         } else if (searching && !proofTried && session.nanoTime() - startNanos > PROOF_AFTER_NANOS) {
             proofTried = true;
             session.space().refuseIfUnbounded();
         }
         return waves.advance();
+    }
+
+    private void restartWith(Runnable afterDismissal) {
+        restart = null;
+        checkpoints.abandonDraft();
+        roster.dismissAll(() -> {
+            // What the workers noted as they left is of no concern to the new ones.
+            restart = null;
+            afterDismissal.run();
+        });
     }
 
     /** No worker is needed for the paths, so none is waited for, and no fault of theirs matters any more. */
@@ -161,10 +170,18 @@ public final class Coordinator extends Actor {
             giveUp(noVerdict == null ? cause : noVerdict);
             return;
         }
-        searching = false;
-        noVerdict = limit;
         failure.sightings().forEach(ledger::add);
-        trace(ledger.sightings(), MOST_VISITS_AFTER_FAILURE, _ -> giveUp(limit));
+        if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
+                && failure.sender() != Seat.COORDINATOR
+                && spill.ranOutOfMemory(handle.progress())) {
+            restartWith(() -> recovery.findNewest(this::startFrom));
+            return;
+        }
+        searching = false;
+        NoVerdictException explained =
+                WidestRanges.explain(limit, session.space().task());
+        noVerdict = explained;
+        trace(ledger.sightings(), MOST_VISITS_AFTER_FAILURE, witnesses -> giveUp(explained.withWitnesses(witnesses)));
     }
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */

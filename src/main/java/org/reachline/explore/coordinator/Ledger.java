@@ -28,6 +28,7 @@ final class Ledger {
     private final List<List<MarkingList>> markingLists = new ArrayList<>();
     private Manifest base = Manifest.empty(new byte[0]);
     private Status latest = Status.NONE;
+    private long leastStates;
     private long sentBytes;
     private long receivedBytes;
     private long busyNanos;
@@ -36,6 +37,7 @@ final class Ledger {
     /** Starts again from a checkpoint. What was sighted stays true. */
     void continueFrom(Manifest manifest) {
         base = manifest;
+        leastStates = manifest.states();
         latest = Status.NONE;
         sentBytes = 0;
         receivedBytes = 0;
@@ -109,9 +111,14 @@ final class Ledger {
                 : List.of();
     }
 
+    /** Keeps the progress from falling below the present count, as it would while spilled states are sorted. */
+    void keepCount() {
+        leastStates = Math.max(leastStates, latest.totalStates());
+    }
+
     Progress progress(Progress.Phase phase, int usefulCores) {
         return new Progress(
-                Math.max(base.states(), latest.totalStates()),
+                Math.max(leastStates, latest.totalStates()),
                 latest.pendingMarkings(),
                 phase,
                 TimeUnit.NANOSECONDS.toMillis(busyNanos),

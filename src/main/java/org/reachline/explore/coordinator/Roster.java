@@ -6,10 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.Spill;
 import org.reachline.transport.Peer;
 
 /**
@@ -23,15 +25,23 @@ final class Roster {
     private final List<Seat> joining = new ArrayList<>();
     private int nextNumber;
     private byte[] encoding = {};
+    private @Nullable Spill spill;
+    private int firstNumber;
 
     Roster(Session session, Waves waves) {
         this.session = session;
         this.waves = waves;
     }
 
-    /** Sets the encoding of the workers that will join. There is none at present. */
-    void encodeBy(byte[] chosen) {
-        encoding = chosen;
+    /** Sets how the workers that will join hold their states. There is none at present. */
+    void equip(byte[] newEncoding, @Nullable Spill newSpill) {
+        encoding = newEncoding;
+        spill = newSpill;
+    }
+
+    /** Whether a worker has been dismissed with all the others. */
+    boolean isFormer(int worker) {
+        return worker >= 0 && worker < firstNumber;
     }
 
     /** Returns the workers that have joined and not left, oldest first. */
@@ -67,7 +77,7 @@ final class Roster {
             }
         }
         joining.addAll(newcomers);
-        waves.send(newcomers, new Order.Join(session.plan(), encoding), _ -> {
+        waves.send(newcomers, new Order.Join(session.plan(), encoding, spill), _ -> {
             joining.removeAll(new HashSet<>(newcomers));
             ready.addAll(newcomers);
             then.run();
@@ -85,16 +95,22 @@ final class Roster {
     /** Abandons all that is under way, and dismisses every worker. */
     void dismissAll(Runnable then) {
         waves.cancelAll();
-        waves.send(joining, new Order.Leave(), _ -> {});
+        firstNumber = nextNumber;
+        // This may overtake the order to join. Such a worker leaves when it hears no more.
+        waves.tell(joining, new Order.Leave());
         List<Seat> leaving = ready();
         ready.clear();
         joining.clear();
         waves.send(leaving, new Order.Leave(), _ -> then.run());
     }
 
-    private static Map<Peer, Integer> threadsOf(List<Assignment.Member> members) {
+    private Map<Peer, Integer> threadsOf(List<Assignment.Member> members) {
         Map<Peer, Integer> threads = new HashMap<>();
         members.forEach(member -> threads.merge(member.peer(), member.threads(), Integer::sum));
+        Spill limit = spill;
+        if (limit != null) {
+            threads.replaceAll((_, count) -> Math.min(count, limit.workersPerNode()));
+        }
         return threads;
     }
 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Session;
@@ -16,6 +17,7 @@ import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.Round;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -59,7 +61,14 @@ final class SearchController {
     private boolean moving;
 
     /** What lasts for the whole attempt. {@code finish} is told whether every state was counted. */
-    record Parts(Waves waves, Roster roster, Checkpoints checkpoints, Ledger ledger, Handle handle, Finish finish) {}
+    record Parts(
+            Waves waves,
+            Roster roster,
+            Checkpoints checkpoints,
+            Ledger ledger,
+            Handle handle,
+            SpillPolicy spill,
+            Finish finish) {}
 
     /** What follows the search. */
     @FunctionalInterface
@@ -72,7 +81,11 @@ final class SearchController {
         this.session = session;
         this.options = options;
         this.parts = parts;
-        balancer = new Balancer(session, parts.roster().ready(), from.shardFunction(), from.pendingMarkings());
+        balancer = new Balancer(
+                session,
+                parts.roster().ready(),
+                parts.spill().spilling() ? new byte[0] : from.shardFunction(),
+                from.pendingMarkings());
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
@@ -145,6 +158,9 @@ final class SearchController {
 
     private void observe(Status status) {
         balancer.observe(status.pendingMarkings());
+        if (parts.spill().spilling() && !moving) {
+            parts.ledger().keepCount();
+        }
         int useful = phase == Progress.Phase.SEARCHING
                 ? balancer.usefulOwners()
                 : balancer.current().owners().size();
@@ -160,7 +176,7 @@ final class SearchController {
 
     private void adjustGroup() {
         Roster roster = parts.roster();
-        boolean spread = options.spread() > 0;
+        boolean spread = options.spread() > 0 || parts.spill().spilling();
         List<Seat> available = roster.within(parts.handle().members());
         Set<Seat> staying = new HashSet<>(available);
         staying.addAll(balancer.current().owners());
@@ -175,6 +191,10 @@ final class SearchController {
                     spread ? Integer.MAX_VALUE : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
                     () -> {});
         }
+        if (parts.spill().spilling()) {
+            adjustSpilledGroup(available);
+            return;
+        }
         List<Seat> wanted = balancer.choose(available, spread);
         if (!wanted.isEmpty() && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
             survey(wanted);
@@ -188,6 +208,28 @@ final class SearchController {
             poller.afterPause(this::search);
         } else {
             search();
+        }
+    }
+
+    /** A move sorts all that is on disk again, so shards move only to other workers, or once to a better function. */
+    private void adjustSpilledGroup(List<Seat> available) {
+        Order.Assign current = balancer.current();
+        Consumer<byte[]> moveTo = function ->
+                move(new Order.Assign(current.epoch() + 1, available, ShardMap.even(function, available.size())));
+        if (available.isEmpty() || parts.roster().anyJoining()) {
+            poller.afterPause(this::search);
+        } else if (!available.equals(current.owners())) {
+            moveTo.accept(current.map().function());
+        } else if (parts.spill().wantsSample(parts.handle().progress().states()) && balancer.waited()) {
+            parts.waves()
+                    .send(
+                            available,
+                            new Order.Survey(balancer.sampleSize(available.size())),
+                            status -> parts.spill()
+                                    .divide(status.notesOf(Note.Surveyed.class), available.size())
+                                    .ifPresentOrElse(moveTo, () -> poller.afterPause(this::search)));
+        } else {
+            poller.afterPause(this::search);
         }
     }
 
@@ -237,8 +279,8 @@ final class SearchController {
 
     private void save() {
         boolean handingOver = parts.handle().suspending();
+        long heldNanos = session.nanoTime();
         poller.settle(_ -> {
-            long heldNanos = session.nanoTime();
             List<Seat> owners = balancer.current().owners();
             Manifest manifest = parts.ledger().cut(balancer.current().map().function(), handingOver);
             parts.waves()

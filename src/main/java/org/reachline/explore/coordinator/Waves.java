@@ -54,6 +54,12 @@ final class Waves {
         relay.add(number, Status.NONE);
     }
 
+    /** Sends an order whose answer nobody waits for. */
+    void tell(List<Seat> workers, Order order) {
+        send(workers, order, _ -> {});
+        deadlines.remove(lastNumber);
+    }
+
     void accept(Message.Report report) {
         relay.add(report.wave(), report.status());
     }

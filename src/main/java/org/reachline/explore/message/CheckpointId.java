@@ -4,8 +4,10 @@ import java.util.regex.Pattern;
 
 /** Names a checkpoint of a run, and its files. The checkpoints of one attempt also share their workers' logs. */
 public record CheckpointId(long attempt, int number) {
+    static final String SPILL = "spill";
+
     /** Matches all these names. Its groups are the attempt, and the number unless the file is part of a log. */
-    static final Pattern FILE_NAME = Pattern.compile("(?:manifest|states)-(\\d+)-(?:(\\d+)|log)(?:-.*)?");
+    static final Pattern FILE_NAME = Pattern.compile("(?:manifest|states|spill)-(\\d+)-(?:(\\d+)|log)(?:-.*)?");
 
     public String manifest() {
         return "manifest-" + attempt + "-" + number;
@@ -13,6 +15,11 @@ public record CheckpointId(long attempt, int number) {
 
     public String snapshotPrefix(int worker) {
         return "states-" + attempt + "-" + number + "-" + worker + "-";
+    }
+
+    /** Files of states that do not fit in memory are of no checkpoint, and only of use to their attempt. */
+    public static String spillPrefix(long attempt, int worker) {
+        return SPILL + "-" + attempt + "-log-" + worker + "-";
     }
 
     public static String logPrefix(long attempt, int worker) {

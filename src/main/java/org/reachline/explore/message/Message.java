@@ -26,14 +26,19 @@ public sealed interface Message {
      * @param defect whether the cause is a fault in the program; if it is neither, another attempt may well succeed
      * @param sightings those that the sender has not yet reported
      */
-    record Failure(NoVerdictException.@Nullable Reason reason, boolean defect, String message, List<Sighting> sightings)
+    record Failure(
+            NoVerdictException.@Nullable Reason reason,
+            boolean defect,
+            String message,
+            int sender,
+            List<Sighting> sightings)
             implements Message {
         public static Failure interrupted(String message) {
-            return new Failure(null, false, message, List.of());
+            return new Failure(null, false, message, Seat.COORDINATOR, List.of());
         }
 
         public static Failure noVerdict(NoVerdictException.Reason reason, String message) {
-            return new Failure(reason, false, message, List.of());
+            return new Failure(reason, false, message, Seat.COORDINATOR, List.of());
         }
 
         public static Failure of(Throwable cause) {
@@ -47,12 +52,12 @@ public sealed interface Message {
                 when String.valueOf(overflow.getMessage()).contains("long overflow") ->
                     noVerdict(NoVerdictException.Reason.STATE_LIMIT, "more states or edges than a search can count");
                 case InterruptedAttemptException known -> interrupted(String.valueOf(known.getMessage()));
-                default -> new Failure(null, true, "internal error: " + cause, List.of());
+                default -> new Failure(null, true, "internal error: " + cause, Seat.COORDINATOR, List.of());
             };
         }
 
-        public Failure with(List<Sighting> unreported) {
-            return new Failure(reason, defect, message, unreported);
+        public Failure from(int worker, List<Sighting> unreported) {
+            return new Failure(reason, defect, message, worker, unreported);
         }
 
         public RuntimeException toException() {

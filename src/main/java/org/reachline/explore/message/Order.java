@@ -2,13 +2,14 @@ package org.reachline.explore.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.shard.ShardMap;
 
 /** What a wave tells each worker to do before it reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Order {
     /** Creates the worker, which prepares its tables. It owns nothing yet. */
-    record Join(Plan plan, byte[] encoding) implements Order {}
+    record Join(Plan plan, byte[] encoding, @Nullable Spill spill) implements Order {}
 
     /**
      * Begins an epoch, at a consistent cut. The worker holds, and hands over the shards that it loses.

@@ -15,7 +15,8 @@ public record Sweep(CheckpointId before, List<CheckpointId> kept) {
         }
         long attempt = Long.parseLong(name.group(1));
         if (name.group(2) == null) {
-            return attempt < before.attempt() && kept.stream().noneMatch(id -> id.attempt() == attempt);
+            return attempt < before.attempt()
+                    && (file.startsWith(CheckpointId.SPILL) || kept.stream().noneMatch(id -> id.attempt() == attempt));
         }
         int number = Integer.parseInt(name.group(2));
         boolean earlier = attempt < before.attempt() || (attempt == before.attempt() && number < before.number());

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
+import org.reachline.shard.spill.SpillFiles;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
@@ -79,6 +80,11 @@ final class CopiedFiles implements RunFiles {
                 call(holder, Operation.DELETE, name, NOTHING);
             }
         }
+    }
+
+    @Override
+    public SpillFiles spillFiles(String prefix) {
+        return new FolderSpillFiles(folders, run, prefix);
     }
 
     private boolean isSelf(Peer peer) {

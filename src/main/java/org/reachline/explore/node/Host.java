@@ -60,9 +60,8 @@ public final class Host {
 
     /** Hands a message to its actor, or drops it. */
     public void deliver(Envelope envelope) {
-        if (envelope.message() instanceof Message.Wave wave
-                && wave.order() instanceof Order.Join(Plan plan, byte[] _)) {
-            join(envelope, plan);
+        if (envelope.message() instanceof Message.Wave wave && wave.order() instanceof Order.Join join) {
+            join(envelope, join.plan());
         }
         Attempt attempt = running.get(envelope.run());
         if (attempt != null && attempt.session.attempt() == envelope.attempt()) {

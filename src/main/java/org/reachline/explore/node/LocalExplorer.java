@@ -59,7 +59,7 @@ public final class LocalExplorer implements AutoCloseable {
         FileLock lock = lockRunOf(task);
         String run = HexFormat.of().toHexDigits(lock.position());
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
-        Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of());
+        Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of(), true);
         Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
         return new Local(
                 exploration,
@@ -133,6 +133,7 @@ public final class LocalExplorer implements AutoCloseable {
         }
         try (lock) {
             if (!keepFiles) {
+                node.awaitDisk(run);
                 folders.discard(run);
             }
         } catch (IOException e) {

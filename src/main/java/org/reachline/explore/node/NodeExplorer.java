@@ -36,6 +36,7 @@ public final class NodeExplorer implements Explorer {
     private final StateSpaces spaces;
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
     private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
+    private final DiskQueue queue = new DiskQueue(disk);
     private final Host host = new Host(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
@@ -65,6 +66,11 @@ public final class NodeExplorer implements Explorer {
     @Override
     public void discard(String run) {
         disk.execute(() -> folders.discard(run));
+    }
+
+    /** Waits for the writes and deletions that a run's workers have left behind. */
+    void awaitDisk(String run) {
+        queue.drained(run).join();
     }
 
     /** Ends all attempts, and waits for the disk. */
@@ -100,7 +106,7 @@ public final class NodeExplorer implements Explorer {
 
         @Override
         public RunFiles files(String run) {
-            return new CopiedFiles(run, folders, transport, disk, syncs);
+            return new CopiedFiles(run, folders, transport, queue.of(run), syncs);
         }
 
         @Override

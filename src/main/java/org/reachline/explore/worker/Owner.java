@@ -2,7 +2,6 @@ package org.reachline.explore.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,13 +46,12 @@ final class Owner implements AutoCloseable {
     private long unreportedNanos;
     private long unsurveyedNanos;
 
-    Owner(Session session, Actor worker, Seat seat, byte[] encoding, BiConsumer<Seat, Message> network) {
+    Owner(Session session, Actor worker, Seat seat, Order.Join join, BiConsumer<Seat, Message> network) {
         this.session = session;
         this.worker = worker;
         this.seat = seat;
         this.network = network;
-        long seed = HashCommon.mix(session.attempt()) + seat.number();
-        shards = session.space().newShards(encoding, session.environment().memory(), seed);
+        shards = Tables.open(session, seat, join);
         round = new CurrentRound(session, shards);
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
@@ -138,7 +136,7 @@ final class Owner implements AutoCloseable {
             return reader.advance(shards);
         }
         return switch (phase) {
-            case HOLD -> false;
+            case HOLD -> shards.settle();
             case EXPAND -> !outgrown && round.mayExpand() && expand();
             case COUNT -> !counted && owning && count();
         };
@@ -165,8 +163,10 @@ final class Owner implements AutoCloseable {
 
     Status status(long networkBytes) {
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
-        boolean unsettled =
-                shards.hasOutgoing() || (reader != null && !reader.finished()) || (writer != null && writer.holding());
+        boolean unsettled = shards.hasOutgoing()
+                || !shards.settled()
+                || (reader != null && !reader.finished())
+                || (writer != null && writer.holding());
         Status status = new Status(
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),

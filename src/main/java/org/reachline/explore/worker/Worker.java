@@ -69,7 +69,7 @@ public final class Worker extends Actor {
             }
         });
         if (wave.order() instanceof Order.Join join && owner == null) {
-            owner = new Owner(session, this, seat, join.encoding(), this::send);
+            owner = new Owner(session, this, seat, join, this::send);
         }
         if (owner != null) {
             owner.obey(wave.order());
@@ -118,7 +118,7 @@ public final class Worker extends Actor {
         dropOwner();
         if (!retired) {
             retired = true;
-            send(session.coordinator(), failure.with(unreported));
+            send(session.coordinator(), failure.from(seat.number(), unreported));
         }
     }
 

@@ -21,6 +21,8 @@ public final class PackedSpace implements StateSpace {
     /** With fewer, an owner's batches are too small to pay for their messages. */
     private static final int PENDING_STATES_PER_OWNER = 1024;
 
+    private static final int COARSE_SHARDS_PER_OWNER = 48;
+
     private final Task task;
     private final Portions portions;
     private final StateGraphs graphs;
@@ -69,6 +71,11 @@ public final class PackedSpace implements StateSpace {
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return new BitSelection(samples).divide(owners, currentFunction);
+    }
+
+    @Override
+    public byte[] divideCoarsely(List<Sample> samples, int owners) {
+        return LowBitsHash.function(new BitSelection(samples).fewestBitsFor(COARSE_SHARDS_PER_OWNER * owners));
     }
 
     @Override

@@ -17,6 +17,8 @@ public final class ClockSetSpace implements StateSpace {
     /** With fewer, an owner mostly waits for the others, and expands sets that are still thin. */
     private static final int PENDING_MARKINGS_PER_OWNER = 16;
 
+    private static final int SLICES_PER_OWNER = 8;
+
     private final MarkingKeys keys;
     private final Portions portions;
 
@@ -49,6 +51,11 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return new PlaceSelection(keys, samples).divide(owners, currentFunction);
+    }
+
+    @Override
+    public byte[] divideCoarsely(List<Sample> samples, int owners) {
+        return divide(samples, SLICES_PER_OWNER * owners, new byte[0]).function();
     }
 
     @Override

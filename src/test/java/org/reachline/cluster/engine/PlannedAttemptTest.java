@@ -24,7 +24,7 @@ class PlannedAttemptTest {
     private final FakeRun run = new FakeRun(exploration);
     private final TaskSpec task = TaskSpec.of(new byte[1], CheckOptions.DEFAULT, "", Estimate.UNKNOWN);
     private final PlannedAttempt attempt = new PlannedAttempt(
-            new AttemptSpec("job", task, 1, List.of(MEMBER), List.of(), 2, false),
+            new AttemptSpec("job", task, 1, List.of(MEMBER), List.of(), 2, false, false),
             (_, _, members, explorer) -> {
                 assertThat(explorer.apply(members)).isSameAs(exploration);
                 return run;

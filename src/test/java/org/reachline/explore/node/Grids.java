@@ -34,11 +34,15 @@ final class Grids {
         return new CheckOptions(false, CheckOptions.Method.EXPLORE, spread, maxStates, false, checkpointMillis);
     }
 
-    static void assertExplored(Outcome outcome, int counters, int side) {
+    static void assertCounted(Outcome outcome, int counters, int side) {
         BigInteger face = BigInteger.valueOf(side).pow(counters - 1);
         assertThat(outcome.shares().getFirst().states()).isEqualTo(face.multiply(BigInteger.valueOf(side)));
         assertThat(outcome.shares().getFirst().edges())
                 .isEqualTo(face.multiply(BigInteger.valueOf((side - 1L) * counters)));
+    }
+
+    static void assertExplored(Outcome outcome, int counters, int side) {
+        assertCounted(outcome, counters, side);
         assertThat(outcome.witnesses())
                 .singleElement()
                 .satisfies(witness -> assertThat(witness.moves()).hasSize(counters * (side - 1)));

@@ -18,6 +18,7 @@ import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
@@ -156,13 +157,30 @@ class LocalExplorerTest {
     }
 
     @Test
-    void givesNoCountWhenMemoryIsFull() {
+    void aTaskThatIsFarLargerThanTheMemoryGoesToDisk() {
         MemoryPool small = new MemoryPool(1 << 20);
         try (LocalExplorer explorer = explorer(small)) {
+            Outcome outcome =
+                    explorer.start(Grids.grid(5, 18), OPTIONS, 2).outcome().join();
+            Grids.assertCounted(outcome, 5, 18);
+            assertThat(outcome.witnesses())
+                    .extracting(witness -> witness.goal().kind())
+                    .containsExactly(Goal.Kind.DEADLOCK);
+            assertThat(small.usedBytes()).isZero();
+            assertThat(folder.toFile().list()).containsExactly("locks");
+        }
+    }
+
+    @Test
+    void givesNoCountWhenNotEvenOneShardFitsAndSaysWhatIsLarge() {
+        MemoryPool tiny = new MemoryPool(1 << 10);
+        try (LocalExplorer explorer = explorer(tiny)) {
             assertThatThrownBy(explorer.start(Grids.grid(8, 16), OPTIONS, 2).outcome()::join)
                     .hasCauseInstanceOf(NoVerdictException.class)
-                    .hasMessageContaining("out of memory");
-            assertThat(small.usedBytes()).isZero();
+                    .hasMessageContaining("out of memory")
+                    .hasMessageContaining("buffers with the most values")
+                    .hasMessageContaining("(16)");
+            assertThat(tiny.usedBytes()).isZero();
         }
     }
 }

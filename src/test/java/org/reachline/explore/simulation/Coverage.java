@@ -12,6 +12,7 @@ import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Round;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
 final class Coverage {
@@ -24,10 +25,15 @@ final class Coverage {
         USED_GRID,
         WITHHELD_CREDIT,
         LOST_A_FILE,
-        LED_WITHOUT_THREADS
+        LED_WITHOUT_THREADS,
+        WORKED_IN_ROUNDS,
+        SPILLED,
+        MOVED_SPILLED_SHARDS,
+        SAVED_SPILLED_SHARDS
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
+    int spilledFiles;
     private final Simulation world;
     private final Set<List<Long>> called = new HashSet<>();
     private final Map<Long, Order.Assign> assignments = new HashMap<>();
@@ -56,11 +62,17 @@ final class Coverage {
     }
 
     private void see(Envelope envelope, Order order) {
+        if (spilledFiles > 0) {
+            reached.add(Feature.SPILLED);
+            note(Feature.MOVED_SPILLED_SHARDS, order instanceof Order.Assign);
+            note(Feature.SAVED_SPILLED_SHARDS, order instanceof Order.Save);
+        }
         if (order instanceof Order.Join && !called.add(List.of(envelope.attempt(), (long) envelope.to()))) {
             // Its node may have restarted in between.
             world.breaches.add("worker " + envelope.to() + " was asked to join twice");
         } else if (order instanceof Order.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
+            note(Feature.WORKED_IN_ROUNDS, !poll.round().equals(Round.NONE));
         } else if (order instanceof Order.Assign next) {
             Order.Assign last = assignments.put(envelope.attempt(), next);
             if (next.epoch() > 1 && (last == null || last.epoch() != next.epoch())) {

@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
+import org.reachline.shard.spill.SpillFiles;
 import org.reachline.transport.Peer;
 
 /**
@@ -83,6 +85,28 @@ final class SimulatedFiles implements RunFiles {
     @Override
     public void delete(String name, List<Peer> holders) {
         holders.forEach(holder -> remove(holder, name::equals));
+    }
+
+    @Override
+    public SpillFiles spillFiles(String prefix) {
+        return new SpillFiles() {
+            @Override
+            public void write(long number, byte[] content) {
+                world.coverage.spilledFiles++;
+                node.disk.write(prefix + number, content);
+            }
+
+            @Override
+            public byte[] read(long number) {
+                return node.disk.find(prefix + number).orElseThrow(() -> new InterruptedAttemptException("lost"));
+            }
+
+            @Override
+            public void delete(long number) {
+                world.coverage.spilledFiles--;
+                node.disk.delete(prefix + number);
+            }
+        };
     }
 
     /** Some of these arrive very late. */

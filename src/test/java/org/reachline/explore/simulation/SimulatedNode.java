@@ -18,6 +18,8 @@ import org.reachline.transport.Peer;
  * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.
  */
 final class SimulatedNode implements Environment {
+    static final long MEMORY_BYTES = 1L << 30;
+
     private static final int STEP_MILLIS = 8;
 
     /** Work is slow, so that much happens during a small search. */
@@ -32,7 +34,7 @@ final class SimulatedNode implements Environment {
     private final Simulation world;
     private final Timeline timeline;
     private final Peer self;
-    private final MemoryPool memory = new MemoryPool(1L << 30);
+    private final MemoryPool memory = new MemoryPool(MEMORY_BYTES);
 
     /** How far each look at the clock moves it on. */
     private final long readingNanos;

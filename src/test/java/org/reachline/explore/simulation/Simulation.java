@@ -50,13 +50,17 @@ final class Simulation {
     /** The attempts before this one may have met a fault. */
     private long firstUndisturbed;
 
-    Simulation(long seed, Task task, int nodeCount) {
+    Simulation(long seed, Task task, long bytesPerState, int nodeCount) {
         random = new SplittableRandom(seed);
         timeline = new Timeline(random);
         uneven = random.nextBoolean();
-        space = SmallSpace.of(task, random);
+        space = SmallSpace.of(task, bytesPerState, random);
         limits = new Limits(
-                8 << random.nextInt(8), 2 << random.nextInt(4), timeline.delayNanos(100), timeline.delayNanos(1000));
+                8 << random.nextInt(8),
+                2 << random.nextInt(4),
+                timeline.delayNanos(100),
+                timeline.delayNanos(1000),
+                Duration.ofHours(1).toNanos());
         int machines = 1 + random.nextInt(nodeCount);
         peers = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))
@@ -66,6 +70,19 @@ final class Simulation {
         resizesLeft = random.nextInt(12);
         calmMillis = 500 << random.nextInt(4);
         dropChance = random.nextInt(3) * 0.002;
+    }
+
+    /** Starts an attempt on some nodes, and leaves all faults and further attempts to the caller. */
+    Exploration startCalmly(List<Peer> group, List<Peer> spares) {
+        faultsLeft = 0;
+        CheckOptions options =
+                new CheckOptions(false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, 0);
+        List<Assignment.Member> members =
+                group.stream().map(peer -> new Assignment.Member(peer, 1)).toList();
+        attempt++;
+        return node(group.getFirst())
+                .host
+                .start(new Assignment(RUN, attempt, new byte[0], options, members, spares), catalog.open(attempt));
     }
 
     /** Runs until an answer has come and all attempts have died down. */
@@ -80,6 +97,9 @@ final class Simulation {
         timeline.runUntil(() -> false, Duration.ofMinutes(5));
         if (lives.stream().anyMatch(node -> node.memory().usedBytes() != 0)) {
             breaches.add("memory was not freed");
+        }
+        if (coverage.spilledFiles != 0) {
+            breaches.add("spilled states were not deleted");
         }
     }
 
@@ -145,7 +165,7 @@ final class Simulation {
         }
     }
 
-    private void restart(SimulatedNode victim) {
+    void restart(SimulatedNode victim) {
         victim.crash();
         boot(victim.self(), victim.disk);
     }
@@ -183,14 +203,14 @@ final class Simulation {
         SimulatedNode leading = node(leader);
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
-                new Assignment(RUN, number, new byte[0], options, members, spares), catalog.open(number));
+                new Assignment(RUN, number, new byte[0], options, members, spares, true), catalog.open(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);
                 coverage.note(Coverage.Feature.RESUMED, outcome.work().resumedStates() > 0);
             } else if (!leading.crashed() && !(error.getCause() instanceof InterruptedAttemptException)) {
                 breaches.add(error.toString());
-            } else if (number == attempt && number >= firstUndisturbed && !paused) {
+            } else if (number == attempt && number >= firstUndisturbed && !paused && answers.isEmpty()) {
                 breaches.add("an attempt ended though nothing failed: " + error);
             } else if (number == attempt) {
                 timeline.after(timeline.delayNanos(1000), this::startAttempt);

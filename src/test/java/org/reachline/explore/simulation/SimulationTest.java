@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Outcomes;
+import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 import org.slf4j.LoggerFactory;
 
@@ -23,25 +24,20 @@ class SimulationTest {
     private static final int MANY_NODES = 72;
 
     /** In how many of a hundred runs each feature must be reached, which is about half of what is seen. */
-    private static final Map<Coverage.Feature, Integer> LEAST_PERCENT = Map.of(
-            Coverage.Feature.RESUMED,
-            12,
-            Coverage.Feature.GREW,
-            17,
-            Coverage.Feature.SHRANK,
-            13,
-            Coverage.Feature.REBALANCED,
-            12,
-            Coverage.Feature.CHANGED_FUNCTION,
-            12,
-            Coverage.Feature.USED_GRID,
-            9,
-            Coverage.Feature.WITHHELD_CREDIT,
-            9,
-            Coverage.Feature.LOST_A_FILE,
-            1,
-            Coverage.Feature.LED_WITHOUT_THREADS,
-            30);
+    private static final Map<Coverage.Feature, Integer> LEAST_PERCENT = Map.ofEntries(
+            Map.entry(Coverage.Feature.WORKED_IN_ROUNDS, 10),
+            Map.entry(Coverage.Feature.RESUMED, 12),
+            Map.entry(Coverage.Feature.GREW, 17),
+            Map.entry(Coverage.Feature.SHRANK, 13),
+            Map.entry(Coverage.Feature.REBALANCED, 12),
+            Map.entry(Coverage.Feature.CHANGED_FUNCTION, 12),
+            Map.entry(Coverage.Feature.USED_GRID, 9),
+            Map.entry(Coverage.Feature.WITHHELD_CREDIT, 9),
+            Map.entry(Coverage.Feature.LOST_A_FILE, 1),
+            Map.entry(Coverage.Feature.LED_WITHOUT_THREADS, 30),
+            Map.entry(Coverage.Feature.SPILLED, 6),
+            Map.entry(Coverage.Feature.MOVED_SPILLED_SHARDS, 6),
+            Map.entry(Coverage.Feature.SAVED_SPILLED_SHARDS, 6));
 
     @Test
     void everyAnswerIsRightWhateverFails() {
@@ -75,7 +71,14 @@ class SimulationTest {
             case 1, 2 -> RandomModels.task(seed);
             default -> SmallLines.task(seed);
         };
-        Simulation simulation = new Simulation(seed, task, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6));
+        // Only lines have so many markings that no shard is too large by itself.
+        long bytesPerState = seed % 5 == 4
+                ? (2 + seed / 5 % 3)
+                        * SimulatedNode.MEMORY_BYTES
+                        / PlainExplorer.explore(task).work().exploredStates()
+                : 0;
+        Simulation simulation =
+                new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6));
         simulation.run();
         return simulation;
     }

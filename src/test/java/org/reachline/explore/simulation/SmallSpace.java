@@ -16,8 +16,8 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
 /** The real ways to hold states, in portions so small that a small model takes many steps and keeps many owners busy. */
-record SmallSpace(StateSpace real, int markingsPerOwner) implements StateSpace {
-    static SmallSpace of(Task task, SplittableRandom random) {
+record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds) implements StateSpace {
+    static SmallSpace of(Task task, long bytesPerState, SplittableRandom random) {
         Portions portions = new Portions(2 << random.nextInt(7), 32 << random.nextInt(8));
         StateSpace real = random.nextInt(3) > 0
                 ? new ClockSetSpace(task, portions)
@@ -25,7 +25,7 @@ record SmallSpace(StateSpace real, int markingsPerOwner) implements StateSpace {
                         task,
                         new TightGraphs(new PackedGraphs(task, Store.NONE), Math.max(0, random.nextInt(-2, 3))),
                         portions);
-        return new SmallSpace(real, 1 << random.nextInt(3));
+        return new SmallSpace(real, 1 << random.nextInt(3), bytesPerState, random.nextBoolean());
     }
 
     @Override
@@ -50,12 +50,17 @@ record SmallSpace(StateSpace real, int markingsPerOwner) implements StateSpace {
 
     @Override
     public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
-        return real.newShards(encoding, memory, seed);
+        return DemandingShards.of(real.newShards(encoding, memory, seed), memory, bytesPerState, inRounds);
     }
 
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return real.divide(samples, owners, currentFunction);
+    }
+
+    @Override
+    public byte[] divideCoarsely(List<Sample> samples, int owners) {
+        return real.divideCoarsely(samples, owners);
     }
 
     @Override

@@ -1,0 +1,35 @@
+package org.reachline.explore.node;
+
+import java.io.UncheckedIOException;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.shard.spill.SpillFiles;
+import org.reachline.task.NoVerdictException;
+
+/** A worker's spilled states, in its run's folder. They leave room on the disk for the catalog and the store. */
+record FolderSpillFiles(RunFolders folders, String run, String prefix) implements SpillFiles {
+    private static final long SPARED_BYTES = 256 << 20;
+
+    @Override
+    public void write(long number, byte[] content) {
+        folders.write(run, prefix + number, content);
+        if (folders.folderOf(run).toFile().getUsableSpace() < SPARED_BYTES) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET, "out of memory, and the disk is nearly full too");
+        }
+    }
+
+    @Override
+    public byte[] read(long number) {
+        return folders.read(run, prefix + number)
+                .orElseThrow(() -> new InterruptedAttemptException("a file of spilled states is damaged or lost"));
+    }
+
+    @Override
+    public void delete(long number) {
+        try {
+            folders.delete(run, prefix + number);
+        } catch (UncheckedIOException _) {
+            // It goes with its run's folder.
+        }
+    }
+}

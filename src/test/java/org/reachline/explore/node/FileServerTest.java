@@ -1,0 +1,48 @@
+package org.reachline.explore.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.store.Cbor;
+
+class FileServerTest {
+    @TempDir
+    Path folder;
+
+    private final Queue<Runnable> stalled = new ArrayDeque<>();
+
+    private static byte[] request(CopiedFiles.Operation operation, String name, int bytes) {
+        return Cbor.write(new CopiedFiles.Request(operation, "run", name, new byte[bytes]));
+    }
+
+    @Test
+    void aStalledDiskHoldsOnlySoManyCopiesAndThenRecovers() {
+        FileServer server = new FileServer(new RunFolders(folder), Runnable::run, stalled::add);
+        for (int copy = 0; copy < 100; copy++) {
+            var _ = server.serve(request(CopiedFiles.Operation.KEEP, "copy" + copy, 1 << 20));
+        }
+        assertThat(stalled).hasSize(31);
+        stalled.forEach(Runnable::run);
+        assertThat(server.serve(request(CopiedFiles.Operation.READ, "copy0", 0)).join())
+                .hasSize(1 << 20);
+        assertThat(server.serve(request(CopiedFiles.Operation.READ, "copy99", 0))
+                        .join())
+                .isEmpty();
+    }
+
+    @Test
+    void aDiskThatFailsIsNeitherFullNorEmpty() throws IOException {
+        Path notAFolder = Files.createFile(folder.resolve("file"));
+        assertThatThrownBy(() -> new RunFolders(folder).write("file", "name", new byte[1]))
+                .isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(new RunFolders(notAFolder)::runs).isInstanceOf(UncheckedIOException.class);
+    }
+}

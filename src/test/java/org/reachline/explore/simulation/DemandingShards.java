@@ -1,0 +1,53 @@
+package org.reachline.explore.simulation;
+
+import com.google.common.reflect.AbstractInvocationHandler;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import org.reachline.shard.Shards;
+import org.reachline.task.MemoryAccount;
+import org.reachline.task.MemoryPool;
+
+/** Tables that make a small model ask for rounds, or run out of memory in the middle of any work, as a large one would. */
+final class DemandingShards extends AbstractInvocationHandler {
+    private final Shards real;
+    private final MemoryAccount memory;
+    private final long bytesPerState;
+    private final boolean inRounds;
+    private boolean owning;
+
+    private DemandingShards(Shards real, MemoryPool pool, long bytesPerState, boolean inRounds) {
+        this.real = real;
+        this.inRounds = inRounds;
+        memory = new MemoryAccount(pool);
+        this.bytesPerState = bytesPerState;
+    }
+
+    static Shards of(Shards real, MemoryPool pool, long bytesPerState, boolean inRounds) {
+        return Reflection.newProxy(Shards.class, new DemandingShards(real, pool, bytesPerState, inRounds));
+    }
+
+    @Override
+    protected Object handleInvocation(Object proxy, Method method, Object[] arguments) throws Throwable {
+        Object result;
+        try {
+            result = method.invoke(real, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
+        switch (method.getName()) {
+            case "assign" -> owning = (int) arguments[1] >= 0;
+            case "absorb", "expand" -> {
+                memory.close();
+                memory.take(
+                        owning ? bytesPerState * Arrays.stream(real.states()).sum() : 0);
+            }
+            case "memoryBytes" -> result = (long) result + memory.heldBytes();
+            case "prefersRounds" -> result = inRounds || (boolean) result;
+            case "close" -> memory.close();
+            default -> {}
+        }
+        return result;
+    }
+}

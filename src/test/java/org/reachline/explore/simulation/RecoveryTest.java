@@ -1,0 +1,97 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.Exploration;
+import org.reachline.task.Progress;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
+import org.reachline.transport.Peer;
+
+/** Three nodes save checkpoints and lose power, and a fourth resumes. */
+class RecoveryTest {
+    private static final Duration FOR_EVER = Duration.ofDays(1);
+
+    private final Task task = Task.of(Models.parse("""
+            module Counter { place left = 11, done  transition count : left -> done }
+            configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter }
+            """));
+    private final Simulation world = new Simulation(1, task, 0, 4);
+    private final List<Peer> holders = world.peers.subList(0, 3);
+
+    private void saveAndLosePower(int commits) {
+        int wanted = world.catalog.commits() + commits;
+        Exploration exploration = world.startCalmly(holders, List.of());
+        world.timeline.runUntil(() -> world.catalog.commits() == wanted, Duration.ofHours(1));
+        assertThat(exploration.outcome()).isNotDone();
+        holders.forEach(peer -> world.restart(world.node(peer)));
+    }
+
+    private Exploration resumeWithout(List<Peer> absent, Duration absence) {
+        saveAndLosePower(2);
+        absent.forEach(peer -> world.node(peer).pause(absence.toNanos()));
+        return world.startCalmly(List.of(world.peers.getLast()), holders);
+    }
+
+    private boolean searchesWithin(Exploration exploration, Duration limit) {
+        BooleanSupplier searching = () -> exploration.progress().phase() == Progress.Phase.SEARCHING;
+        world.timeline.runUntil(searching, limit);
+        return searching.getAsBoolean();
+    }
+
+    private long resumedStates(Exploration exploration) {
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+        assertThat(exploration.outcome()).isCompleted();
+        Outcomes.assertRight(task, exploration.outcome().join());
+        assertThat(world.breaches).isEmpty();
+        return exploration.outcome().join().work().resumedStates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 28})
+    void holdersThatAreLateOrBusyAreWaitedFor(int seconds) {
+        assertThat(resumedStates(resumeWithout(holders, Duration.ofSeconds(seconds))))
+                .isPositive();
+    }
+
+    @Test
+    void whatIsLostForGoodIsRecomputedAfterOneWait() {
+        Exploration exploration = resumeWithout(holders, FOR_EVER);
+        assertThat(searchesWithin(exploration, Duration.ofSeconds(100))).isTrue();
+        assertThat(resumedStates(exploration)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aDestroyedHolderCostsNoTimeout(int destroyed) {
+        Exploration exploration = resumeWithout(List.of(holders.get(destroyed)), FOR_EVER);
+        assertThat(searchesWithin(exploration, Duration.ofSeconds(9))).isTrue();
+        assertThat(resumedStates(exploration)).isPositive();
+    }
+
+    @Test
+    void anAttemptThatWaitsForHoldersCanBeSuspended() {
+        Exploration exploration = resumeWithout(holders, FOR_EVER);
+        exploration.suspend();
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(3));
+        assertThat(exploration.outcome()).isCompletedExceptionally();
+    }
+
+    @Test
+    void filesOfEarlierAttemptsDoNotPileUp() {
+        for (int attempt = 1; attempt <= 6; attempt++) {
+            saveAndLosePower(1);
+        }
+        assertThat(holders.stream()
+                        .flatMap(peer -> world.node(peer).disk.names().stream())
+                        .map(name -> name.substring(name.indexOf('-') + 1, name.indexOf('-') + 2)))
+                .containsOnly("4", "5", "6");
+    }
+}

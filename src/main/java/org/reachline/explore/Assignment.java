@@ -1,6 +1,7 @@
 package org.reachline.explore;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.reachline.task.CheckOptions;
 import org.reachline.transport.Peer;
 
@@ -12,7 +13,7 @@ import org.reachline.transport.Peer;
  * @param task the task's canonical bytes
  * @param members the nodes that explore, the coordinator first
  * @param spares other nodes that may hold copies of checkpoints when all members share a machine
- * @param maySpill whether states go to disk when the memory is full; that is slow, so only if no more can be had
+ * @param maySpill is asked when the memory is full whether states go to disk; that is slow, so only if no more can be had
  */
 public record Assignment(
         String run,
@@ -21,11 +22,11 @@ public record Assignment(
         CheckOptions options,
         List<Member> members,
         List<Peer> spares,
-        boolean maySpill) {
+        BooleanSupplier maySpill) {
     /** Makes an attempt that ends when the memory is full. */
     public Assignment(
             String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares) {
-        this(run, attempt, task, options, members, spares, false);
+        this(run, attempt, task, options, members, spares, () -> false);
     }
 
     /** A node, and how many of its threads explore. */

@@ -1,6 +1,7 @@
 package org.reachline.check.local;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.reachline.check.Answer;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskStarter;
@@ -15,9 +16,15 @@ final class LocalAttempt {
     private final TaskRun planned;
     private boolean yielding;
 
-    LocalAttempt(TaskStarter planner, LocalEngine engine, byte[] task, CheckOptions options, int threads) {
+    LocalAttempt(
+            TaskStarter planner,
+            LocalEngine engine,
+            byte[] task,
+            CheckOptions options,
+            int threads,
+            BooleanSupplier maySpill) {
         planned = planner.start(task, options, LocalExplorer.group(threads), members -> {
-            exploration.complete(engine.start(task, options, members.getFirst().threads()));
+            exploration.complete(engine.start(task, options, members.getFirst().threads(), maySpill));
             return exploration.join();
         });
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.reachline.check.Job;
 import org.reachline.check.TaskRun;
@@ -50,8 +51,8 @@ public final class LocalChecker implements AutoCloseable {
 
     private record OnExplorer(LocalExplorer explorer) implements LocalEngine {
         @Override
-        public Exploration start(byte[] task, CheckOptions options, int threads) {
-            return explorer.start(task, options, threads);
+        public Exploration start(byte[] task, CheckOptions options, int threads, BooleanSupplier maySpill) {
+            return explorer.start(task, options, threads, maySpill);
         }
 
         @Override

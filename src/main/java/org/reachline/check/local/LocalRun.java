@@ -25,6 +25,9 @@ final class LocalRun implements TaskRun {
     /** It ran out of memory beside others, and starts again only when it has the machine to itself. */
     boolean solitary;
 
+    /** Whether it would lately have had more memory alone. Any thread may read it. */
+    volatile boolean crowded;
+
     /** An attempt at it was suspended, and may have left a checkpoint. */
     boolean suspended;
 

@@ -108,6 +108,7 @@ final class LocalRunner implements AutoCloseable {
 
     private void tick() {
         running.forEach((run, attempt) -> {
+            run.crowded = isCrowded(run);
             run.history.observe(attempt.progress(), clockMillis.getAsLong());
             if (run.history.stuck()) {
                 run.answer().completeExceptionally(new IllegalStateException(run.history.stuckMessage()));
@@ -165,7 +166,8 @@ final class LocalRunner implements AutoCloseable {
     }
 
     private void launch(LocalRun run, int threads) {
-        LocalAttempt attempt = new LocalAttempt(planner, engine, run.task, run.options, threads);
+        run.crowded = isCrowded(run);
+        LocalAttempt attempt = new LocalAttempt(planner, engine, run.task, run.options, threads, () -> !run.crowded);
         CompletableFuture<Void> cleared = new CompletableFuture<>();
         run.attempt = attempt;
         running.put(run, attempt);
@@ -205,8 +207,11 @@ final class LocalRunner implements AutoCloseable {
     }
 
     private boolean lackedMemoryBesideOthers(LocalRun run, Throwable failure) {
-        return Failures.isOutOfMemory(failure)
-                && !run.solitary
+        return Failures.isOutOfMemory(failure) && isCrowded(run);
+    }
+
+    private boolean isCrowded(LocalRun run) {
+        return !run.solitary
                 && (running.keySet().stream().anyMatch(other -> !other.equals(run))
                         || run.hadNeighbourJustNow(clockMillis.getAsLong()));
     }

@@ -43,13 +43,7 @@ final class PlannedAttempt implements Engine.Coordinator {
         byte[] task = spec.task().unpack();
         run = planner.start(task, spec.options(), attempt.members(), members -> {
             exploration.complete(explorer.apply(new Assignment(
-                    spec.run(),
-                    attempt.number(),
-                    task,
-                    spec.options(),
-                    members,
-                    attempt.spares(),
-                    attempt.maySpill())));
+                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), attempt::maySpill)));
             return exploration.join();
         });
         var _ = run.answer()

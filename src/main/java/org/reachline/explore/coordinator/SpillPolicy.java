@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
@@ -34,7 +35,7 @@ final class SpillPolicy {
     private static final long FEW_STATES = 500_000;
 
     private final Session session;
-    private final boolean allowed;
+    private final BooleanSupplier allowed;
     private Stage stage = Stage.IN_MEMORY;
     private long statesAtFailure;
     private boolean divided;
@@ -45,7 +46,7 @@ final class SpillPolicy {
         FINEST_SHARDS
     }
 
-    SpillPolicy(Session session, boolean allowed) {
+    SpillPolicy(Session session, BooleanSupplier allowed) {
         this.session = session;
         this.allowed = allowed;
     }
@@ -57,8 +58,8 @@ final class SpillPolicy {
     /** Takes note that memory ran out this far into the search, and returns whether to start again. */
     boolean ranOutOfMemory(Progress progress) {
         long states = progress.states();
-        boolean hopeless = !spilling() && states > FEW_STATES && progress.frontier() > HOPELESS_FRONTIER * states;
-        if (!allowed || hopeless || (spilling() && !divided)) {
+        boolean hopeless = states > FEW_STATES && progress.frontier() > HOPELESS_FRONTIER * states;
+        if (!allowed.getAsBoolean() || (spilling() ? !divided : hopeless)) {
             return false;
         }
         stage = spilling() ? Stage.FINEST_SHARDS : Stage.LOCAL_SHARDS;

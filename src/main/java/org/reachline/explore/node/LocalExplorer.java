@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
@@ -55,11 +56,16 @@ public final class LocalExplorer implements AutoCloseable {
     }
 
     /** Starts or resumes exploring a task. Its files are deleted when it ends, unless it is suspended. */
-    public synchronized Exploration start(byte[] task, CheckOptions options, int threads) {
+    public Exploration start(byte[] task, CheckOptions options, int threads) {
+        return start(task, options, threads, () -> true);
+    }
+
+    /** Does the same for a caller that may be able to make room. {@code maySpill} is as in {@link Assignment}. */
+    public synchronized Exploration start(byte[] task, CheckOptions options, int threads, BooleanSupplier maySpill) {
         FileLock lock = lockRunOf(task);
         String run = HexFormat.of().toHexDigits(lock.position());
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
-        Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of(), true);
+        Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of(), maySpill);
         Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
         return new Local(
                 exploration,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.reachline.check.Answer;
@@ -201,7 +202,7 @@ final class LocalRunnerTest {
         };
         LocalEngine engine = new LocalEngine() {
             @Override
-            public Exploration start(byte[] task, CheckOptions options, int count) {
+            public Exploration start(byte[] task, CheckOptions options, int count, BooleanSupplier maySpill) {
                 return new FakeExploration(count);
             }
 

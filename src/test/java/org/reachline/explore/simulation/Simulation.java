@@ -203,7 +203,7 @@ final class Simulation {
         SimulatedNode leading = node(leader);
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
-                new Assignment(RUN, number, new byte[0], options, members, spares, true), catalog.open(number));
+                new Assignment(RUN, number, new byte[0], options, members, spares, () -> true), catalog.open(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);

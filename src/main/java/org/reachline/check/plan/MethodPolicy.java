@@ -7,7 +7,7 @@ import java.util.Optional;
  *
  * <p>The method that finds states faster leads and works without pause. The other gets a small share of the leader's
  * processor time, in which it may still answer or take the lead. Composition leads at first, for a short trial or for
- * about as long as it took on a similar task. The constants are measured in {@code journal/planner.md}.
+ * about as long as it took on a similar task. The constants are measured in {@code journal/choosing-a-method.md}.
  */
 final class MethodPolicy {
     /** Within this, composition answers most small tasks, and shows how fast it is on large ones. */

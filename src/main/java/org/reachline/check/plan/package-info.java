@@ -1,2 +1,2 @@
-/** Decides how one task is answered: from the store, by composition or by exploration. */
+/** Decides how one task is answered: from a stored result or stored markings, by composition or by exploration. */
 package org.reachline.check.plan;

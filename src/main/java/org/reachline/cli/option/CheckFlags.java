@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 public final class CheckFlags {
     @Option(
             names = "--no-reuse",
-            description = "Explore every state one by one; read nothing from the store and compose nothing.")
+            description = "Explore every configuration; read nothing from the store and compose nothing.")
     private boolean noReuse;
 
     @Option(
@@ -37,7 +37,7 @@ public final class CheckFlags {
     @Option(
             names = "--checkpoint-every",
             paramLabel = "SECONDS",
-            description = "The time between the checkpoints of an exploration. Default: 5.")
+            description = "The least time between the checkpoints of an exploration. Default: 5.")
     private @Nullable Double checkpointSeconds;
 
     @Option(

@@ -2,7 +2,6 @@ package org.reachline.symbolic;
 
 import static org.reachline.clocks.Sets.INFINITY;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,9 @@ final class ClockEffects {
     private static final int EAGER = 0;
     private static final int LINGERS = 1;
     private static final int NEVER_DUE = 2;
+    private static final int STEP = 0;
+    private static final int GUARD = 1;
+    private static final int SWITCH = 2;
 
     private final ClockSets sets;
     private final Layouts layouts;
@@ -35,7 +37,9 @@ final class ClockEffects {
     private final Marking marking;
     private final Instances<Timing> timings;
     private final Instances<Action> actions;
-    private final IntArrayList key = new IntArrayList();
+
+    /** A clock of a move's target. See {@link Action.Effect}. */
+    private record Clock(long stop, int source) {}
 
     ClockEffects(ClockSets sets, Layouts layouts, MarkingKeys keys, Marking marking, MemoryAccount memory) {
         this.sets = sets;
@@ -56,66 +60,52 @@ final class ClockEffects {
 
     /** Returns the timing under which no time passes. */
     Timing instant(Layout layout) {
-        key.clear();
-        key.add(layout.id);
-        key.add(INSTANT);
+        timings.beginKey();
+        timings.write(layout.id);
+        timings.write(INSTANT);
         return internTiming(layout);
     }
 
     Timing waiting(Layout layout, StepRelation steps, boolean everyMoment) {
         Net net = keys.nets().get(marking.configuration);
-        key.clear();
-        key.add(layout.id);
-        key.add(everyMoment ? EVERY_MOMENT : WAITING);
+        timings.beginKey();
+        timings.write(layout.id);
+        timings.write(everyMoment ? EVERY_MOMENT : WAITING);
         for (int index = 0; index < steps.starterCount(); index++) {
             Take[] takes = net.timedTakes(steps.starter(index));
-            key.add(
+            timings.write(
                     net.anytime(steps.starter(index))
                             ? NEVER_DUE
                             : net.lingers(steps.starter(index)) ? LINGERS : EAGER);
-            key.add(takes.length);
+            timings.write(takes.length);
             for (Take take : takes) {
-                addWindow(layout, take.place(), take.earliest(), take.latest());
+                addWindow(timings, layout, take.place(), take.earliest(), take.latest());
             }
         }
         return internTiming(layout);
     }
 
+    /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
     Action ofStep(Timing timing, ClockGuard guard, Label.Step step) {
-        Net net = keys.nets().get(marking.configuration);
-        int[] places = keys.order().places(marking.configuration);
-        int[] positionOf = keys.order().positions(marking.configuration);
-        beginAction(timing, false, guard);
-        int clock = 0;
-        for (int index = 0; index < step.positions().length; index++) {
-            int position = step.positions()[index];
-            int place = places[position];
-            if (net.stop(place) == 0) {
-                break;
-            }
-            for (; clock < marking.clockCount && positionOf[marking.marked[clock]] < position; clock++) {
-                addClock(timing.layout.stops[clock], timing.layout.levels[clock]);
-            }
-            clock += marking.tokens[place] > 0 ? 1 : 0;
-            if (marking.tokens[place] + step.changes()[index] > 0) {
-                addClock(net.stop(place), Action.RESET);
-            }
-        }
-        for (; clock < marking.clockCount; clock++) {
-            addClock(timing.layout.stops[clock], timing.layout.levels[clock]);
+        beginAction(timing, STEP, guard);
+        for (int index = 0; index < step.timedPlaces().length; index++) {
+            int place = step.timedPlaces()[index];
+            int tokens = marking.tokens[place];
+            actions.write(marking.clocksBefore(step.positions()[index]) << 1 | (tokens > 0 ? 1 : 0));
+            actions.write(tokens + step.changes()[index] > 0 ? (int) step.stops()[index] : 0);
         }
         return internAction(timing);
     }
 
     /** Returns the action that keeps nothing of the moments in a guard but whether there are any. */
     Action ofGuard(Timing timing, ClockGuard guard) {
-        beginAction(timing, false, guard);
+        beginAction(timing, GUARD, guard);
         return internAction(timing);
     }
 
     Action ofSwitch(Timing timing, Label.Reconfiguration change) {
         Net target = keys.nets().get(change.target());
-        beginAction(timing, true, null);
+        beginAction(timing, SWITCH, null);
         for (int place : keys.order().places(change.target())) {
             int source = change.sources()[place];
             if (target.stop(place) > 0 && (source < 0 ? change.declared()[place] : marking.tokens[source]) > 0) {
@@ -128,68 +118,94 @@ final class ClockEffects {
         return internAction(timing);
     }
 
-    private void beginAction(Timing timing, boolean switches, @Nullable ClockGuard guard) {
-        key.clear();
-        key.add(timing.id);
-        key.add(switches ? 1 : 0);
-        key.add(guard == null ? 0 : guard.size());
+    private void beginAction(Timing timing, int kind, @Nullable ClockGuard guard) {
+        actions.beginKey();
+        actions.write(timing.id);
+        actions.write(kind);
+        actions.write(guard == null ? 0 : guard.size());
         for (int index = 0; guard != null && index < guard.size(); index++) {
-            addWindow(timing.layout, guard.place(index), guard.low(index), guard.high(index));
+            addWindow(actions, timing.layout, guard.place(index), guard.low(index), guard.high(index));
         }
     }
 
-    private void addWindow(Layout layout, int place, long low, long high) {
-        key.add(layout.levels[marking.clockOf[place]]);
-        key.add((int) low);
-        key.add((int) Math.min(high, INFINITY));
+    private void addWindow(Instances<?> key, Layout layout, int place, long low, long high) {
+        key.write(layout.levels[marking.clockOf[place]]);
+        key.write((int) low);
+        key.write((int) Math.min(high, INFINITY));
     }
 
     private void addClock(long stop, int source) {
-        key.add((int) stop);
-        key.add(source);
+        actions.write((int) stop);
+        actions.write(source);
     }
 
     private Timing internTiming(Layout layout) {
-        Timing known = timings.find(key);
+        Timing known = timings.find();
         if (known != null) {
             return known;
         }
         List<Timing.Starter> starters = new ArrayList<>();
-        for (int at = 2; at < key.size(); at += 2 + WINDOW_WORDS * key.getInt(at + 1)) {
-            starters.add(new Timing.Starter(windowsAt(at + 1), key.getInt(at) == LINGERS, key.getInt(at) == NEVER_DUE));
+        for (int at = 2; at < timings.keyLength(); at += 2 + WINDOW_WORDS * timings.keyWord(at + 1)) {
+            starters.add(new Timing.Starter(windowsAt(timings, at + 1), timings.keyWord(at) == LINGERS, timings.keyWord(at) == NEVER_DUE));
         }
-        int kind = key.getInt(1);
+        int kind = timings.keyWord(1);
         return timings.add(
                 new Timing(timings.nextId(), sets, layout, kind == INSTANT ? null : starters, kind == EVERY_MOMENT));
     }
 
     private Action internAction(Timing timing) {
-        Action known = actions.find(key);
-        if (known != null) {
-            return known;
-        }
-        List<Timing.Window> guard = windowsAt(2);
+        Action known = actions.find();
+        return known != null ? known : actions.add(newAction(timing));
+    }
+
+    private Action newAction(Timing timing) {
+        List<Timing.Window> guard = windowsAt(actions, 2);
+        int kind = actions.keyWord(1);
         int start = 3 + WINDOW_WORDS * guard.size();
-        long[] stops = new long[(key.size() - start) / 2];
-        int[] sources = new int[stops.length];
-        for (int clock = 0; clock < stops.length; clock++) {
-            stops[clock] = unsigned(start + 2 * clock);
-            sources[clock] = key.getInt(start + 2 * clock + 1);
+        List<Clock> clocks = kind == STEP ? editedClocks(timing.layout, start) : listedClocks(start);
+        Action.Effect effect = new Action.Effect(
+                clocks.stream().mapToLong(Clock::stop).toArray(),
+                clocks.stream().mapToInt(Clock::source).toArray(),
+                kind == SWITCH);
+        return new Action(actions.nextId(), sets, layouts, timing, timing.boxOf(guard), effect);
+    }
+
+    /** Each edit is the index of a clock and whether that one ends, and then the stop of one that starts there, or 0. */
+    private List<Clock> editedClocks(Layout layout, int start) {
+        List<Clock> clocks = new ArrayList<>();
+        for (int clock = 0; clock < layout.levels.length; clock++) {
+            clocks.add(new Clock(layout.stops[clock], layout.levels[clock]));
         }
-        Action.Effect effect = new Action.Effect(stops, sources, key.getInt(1) == 1);
-        return actions.add(new Action(actions.nextId(), sets, layouts, timing, timing.boxOf(guard), effect));
+        for (int at = actions.keyLength() - 2; at >= start; at -= 2) {
+            int clock = actions.keyWord(at) >>> 1;
+            if ((actions.keyWord(at) & 1) == 1) {
+                clocks.remove(clock);
+            }
+            if (actions.keyWord(at + 1) != 0) {
+                clocks.add(clock, new Clock(unsigned(actions, at + 1), Action.RESET));
+            }
+        }
+        return clocks;
+    }
+
+    private List<Clock> listedClocks(int start) {
+        List<Clock> clocks = new ArrayList<>();
+        for (int at = start; at < actions.keyLength(); at += 2) {
+            clocks.add(new Clock(unsigned(actions, at), actions.keyWord(at + 1)));
+        }
+        return clocks;
     }
 
     /** Reads how many windows there are, and then each. */
-    private List<Timing.Window> windowsAt(int start) {
+    private static List<Timing.Window> windowsAt(Instances<?> key, int start) {
         List<Timing.Window> windows = new ArrayList<>();
-        for (int at = start + 1; windows.size() < key.getInt(start); at += WINDOW_WORDS) {
-            windows.add(new Timing.Window(key.getInt(at), new Interval(unsigned(at + 1), unsigned(at + 2))));
+        for (int at = start + 1; windows.size() < key.keyWord(start); at += WINDOW_WORDS) {
+            windows.add(new Timing.Window(key.keyWord(at), new Interval(unsigned(key, at + 1), unsigned(key, at + 2))));
         }
         return windows;
     }
 
-    private long unsigned(int index) {
-        return Integer.toUnsignedLong(key.getInt(index));
+    private static long unsigned(Instances<?> key, int index) {
+        return Integer.toUnsignedLong(key.keyWord(index));
     }
 }

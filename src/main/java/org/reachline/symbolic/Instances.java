@@ -1,12 +1,15 @@
 package org.reachline.symbolic;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.MemoryAccount;
 
-/** One object for each string of ints, numbered from 1. One thread uses it at a time. */
+/**
+ * One object for each string of ints, numbered from 1. A key is written with {@link #beginKey} and {@link #write}, and
+ * then looked up. One thread uses it at a time.
+ */
 final class Instances<T> {
     /** About what such an object takes of the heap, with its arrays and the instructions that it alone needs. */
     static final long BYTES_EACH = 400;
@@ -14,6 +17,8 @@ final class Instances<T> {
     private final MemoryAccount memory;
     private final RecordTable ids;
     private final List<T> instances = new ArrayList<>();
+    private int[] key = new int[64];
+    private int keyLength;
     private int missing;
 
     Instances(MemoryAccount memory) {
@@ -25,10 +30,29 @@ final class Instances<T> {
         return instances.get(id - 1);
     }
 
-    /** Returns the object for a key. If there is none, the next call is {@link #add}. */
+    void beginKey() {
+        keyLength = 0;
+    }
+
+    void write(int word) {
+        if (keyLength == key.length) {
+            key = Arrays.copyOf(key, 2 * keyLength);
+        }
+        key[keyLength++] = word;
+    }
+
+    int keyLength() {
+        return keyLength;
+    }
+
+    int keyWord(int index) {
+        return key[index];
+    }
+
+    /** Returns the object for the key. If there is none, the next call that changes anything is {@link #add}. */
     @Nullable
-    T find(IntArrayList key) {
-        missing = ids.intern(key);
+    T find() {
+        missing = ids.intern(key, 0, keyLength, RecordTable.hash(key, 0, keyLength));
         int id = ids.get(missing, 0);
         return id == 0 ? null : get(id);
     }

@@ -19,20 +19,28 @@ sealed interface Label {
      *
      * @param positions those of the places that it takes from or puts into, ascending
      * @param changes the tokens that each of those gains
+     * @param timedPlaces the timed ones among them, which come first
+     * @param stops those of the timed places
      */
-    record Step(int id, int[] transitions, int[] positions, long[] changes) implements Label {
-        static Step of(int id, Net net, int[] positionOfPlace, int[] transitions) {
+    record Step(int id, int[] transitions, int[] positions, long[] changes, int[] timedPlaces, long[] stops) implements Label {
+        static Step of(int id, MarkingKeys keys, int configuration, int[] transitions) {
+            Net net = keys.nets().get(configuration);
+            int[] positionOfPlace = keys.order().positions(configuration);
             Int2LongAVLTreeMap changes = new Int2LongAVLTreeMap();
             for (int index : transitions) {
                 Transition transition = net.transition(index);
                 transition.takes().forEach(take -> changes.addTo(positionOfPlace[take.place()], -take.weight()));
                 transition.puts().forEach(put -> changes.addTo(positionOfPlace[put.place()], put.weight()));
             }
+            int[] timedPlaces = changes.keySet().intStream()
+                    .map(position -> keys.order().places(configuration)[position])
+                    .filter(place -> net.stop(place) > 0)
+                    .toArray();
             return new Step(
                     id,
                     transitions,
                     changes.keySet().toIntArray(),
-                    changes.values().toLongArray());
+                    changes.values().toLongArray(), timedPlaces, Arrays.stream(timedPlaces).mapToLong(net::stop).toArray());
         }
 
         @Override

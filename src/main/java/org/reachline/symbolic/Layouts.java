@@ -3,7 +3,6 @@ package org.reachline.symbolic;
 import static org.reachline.clocks.Sets.INFINITY;
 import static org.reachline.symbolic.Layout.ZERO;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ public final class Layouts {
     private final MemoryAccount memory;
     private final Instances<Layout> layouts;
     private final Long2ObjectOpenHashMap<Conversion> conversions = new Long2ObjectOpenHashMap<>();
-    private final IntArrayList key = new IntArrayList();
 
     /** The way from one layout into {@code joined}, which can also hold the sets of another. */
     public record Conversion(Layout joined, Projection[] passes) {}
@@ -40,12 +38,12 @@ public final class Layouts {
     }
 
     Layout of(long[] stops, int[] levels) {
-        key.clear();
+        layouts.beginKey();
         for (int clock = 0; clock < levels.length; clock++) {
-            key.add((int) stops[clock]);
-            key.add(levels[clock]);
+            layouts.write((int) stops[clock]);
+            layouts.write(levels[clock]);
         }
-        Layout known = layouts.find(key);
+        Layout known = layouts.find();
         return known != null ? known : layouts.add(new Layout(layouts.nextId(), stops, levels));
     }
 

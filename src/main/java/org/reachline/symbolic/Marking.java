@@ -23,6 +23,11 @@ final class Marking {
     /** For each marked timed place, its index in {@link #marked}. */
     final int[] clockOf;
 
+    /** For each word of the key, its bits and how many are set in the words before it. */
+    private final int[] bitsOfWord;
+
+    private final int[] markedBeforeWord;
+
     Marking(MarkingKeys keys) {
         this.keys = keys;
         timedPlaces = new int[keys.nets().size()];
@@ -37,6 +42,14 @@ final class Marking {
         tokens = new int[mostPlaces];
         marked = new int[mostPlaces];
         clockOf = new int[mostPlaces];
+        bitsOfWord = new int[Math.ceilDiv(mostPlaces, Integer.SIZE)];
+        markedBeforeWord = new int[bitsOfWord.length];
+    }
+
+    /** Returns how many marked places stand before the position of a timed place. */
+    int clocksBefore(int position) {
+        int word = position / Integer.SIZE;
+        return markedBeforeWord[word] + Integer.bitCount(bitsOfWord[word] & ~(-1 << position));
     }
 
     void load(IntArrayList key) {
@@ -51,6 +64,8 @@ final class Marking {
         int count = 0;
         int clocks = 0;
         for (int word = 1; word < countsStart; word++) {
+            bitsOfWord[word - 1] = words[word];
+            markedBeforeWord[word - 1] = count;
             for (int bits = words[word]; bits != 0; bits &= bits - 1) {
                 int position = (word - 1) * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
                 int place = places[position];

@@ -39,7 +39,6 @@ final class MoveCompiler implements StepRelation.Visitor {
     private final Instances<Label> labels;
     private final @Nullable StepRelation[] relations;
     private final int[][] switchesFrom;
-    private final IntArrayList labelKey = new IntArrayList();
     private final IntArrayList openSwitches = new IntArrayList();
     private IntArrayList moves = new IntArrayList();
     private @Nullable Timing timing;
@@ -122,15 +121,16 @@ final class MoveCompiler implements StepRelation.Visitor {
     @Override
     public void step(ClockGuard guard, int[] transitions, int count) {
         int configuration = marking.configuration;
-        labelKey.clear();
-        labelKey.add(configuration);
-        labelKey.addElements(1, transitions, 0, count);
-        Label step = labels.find(labelKey);
+        labels.beginKey();
+        labels.write(configuration);
+        for (int index = 0; index < count; index++) {
+            labels.write(transitions[index]);
+        }
+        Label step = labels.find();
         if (step == null) {
             step = labels.add(Label.Step.of(
                     labels.nextId(),
-                    nets.get(configuration),
-                    keys.order().positions(configuration),
+                    keys, configuration,
                     Arrays.copyOf(transitions, count)));
         }
         add(effects.ofStep(requireNonNull(timing), guard, (Label.Step) step), step);
@@ -171,9 +171,9 @@ final class MoveCompiler implements StepRelation.Visitor {
     }
 
     private Label.Reconfiguration reconfiguration(int switchIndex) {
-        labelKey.clear();
-        labelKey.add(-1 - switchIndex);
-        Label known = labels.find(labelKey);
+        labels.beginKey();
+        labels.write(-1 - switchIndex);
+        Label known = labels.find();
         return (Label.Reconfiguration)
                 (known != null
                         ? known

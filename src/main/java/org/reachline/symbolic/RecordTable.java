@@ -65,26 +65,35 @@ public final class RecordTable {
 
     /** Returns the id of the record with a key, which is added if there is none. */
     public int intern(IntArrayList key) {
-        int[] words = key.elements();
-        int length = key.size();
-        long hash = length;
-        for (int index = 0; index < length; index++) {
-            hash = (Long.rotateLeft(hash, 23) + words[index]) * 0x9E3779B97F4A7C15L;
-        }
-        hash = ((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE;
+        return intern(key.elements(), 0, key.size(), hash(key.elements(), 0, key.size()));
+    }
+
+    /** The key is a part of an array, and has this {@link #hash}. */
+    int intern(int[] words, int from, int length, int hash) {
         int mask = slots.length - 1;
-        int slot = (int) hash & mask;
+        int slot = hash & mask;
         for (long content; (content = slots[slot]) != 0; slot = slot + 1 & mask) {
-            if (content >>> Integer.SIZE == hash && hasKey((int) content, words, length)) {
+            if ((int) (content >>> Integer.SIZE) == hash && hasKey((int) content, words, from, length)) {
                 return (int) content;
             }
         }
-        int id = append(words, length);
-        slots[slot] = hash << Integer.SIZE | id;
+        int id = append(words, from, length);
+        slots[slot] = (long) hash << Integer.SIZE | id;
         if (++size > slots.length / 4 * 3) {
             slots = HashSlots.doubled(slots, memory);
         }
         return id;
+    }
+
+    /** Takes two words at a time, since each multiplication waits for the one before. */
+    static int hash(int[] words, int from, int length) {
+        long hash = length % 2 == 0 ? length : (long) words[from] << Integer.SIZE | length;
+        for (int index = from + length % 2; index < from + length; index += 2) {
+            long pair = ((long) words[index] << Integer.SIZE) + words[index + 1];
+            hash = Long.rotateLeft(hash * 0x9E3779B97F4A7C15L, 29) + pair;
+        }
+        hash = (hash ^ hash >>> Integer.SIZE) * 0x9E3779B97F4A7C15L;
+        return (int) (((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE);
     }
 
     /** Returns the record that was added after one, or the first after {@link #NONE}, or {@link #NONE} at the end. */
@@ -97,20 +106,27 @@ public final class RecordTable {
         return page == lastPage && offset == used ? NONE : page << PAGE_BITS | offset;
     }
 
-    private boolean hasKey(int id, int[] words, int length) {
+    private boolean hasKey(int id, int[] words, int from, int length) {
         int[] page = pages[id >>> PAGE_BITS];
         int start = (id & PAGE_INTS - 1) + fields + 1;
-        return page[start - 1] == length && Arrays.equals(page, start, start + length, words, 0, length);
+        if (page[start - 1] != length) {
+            return false;
+        }
+        int matched = 0;
+        while (matched < length && page[start + matched] == words[from + matched]) {
+            matched++;
+        }
+        return matched == length;
     }
 
-    private int append(int[] words, int length) {
+    private int append(int[] words, int from, int length) {
         int header = fields + 1;
         if (used + 2 * header + length > pages[lastPage].length) {
             turnPage(2 * header + length);
         }
         int id = lastPage << PAGE_BITS | used;
         pages[lastPage][used + fields] = length;
-        System.arraycopy(words, 0, pages[lastPage], used + header, length);
+        System.arraycopy(words, from, pages[lastPage], used + header, length);
         used += header + length;
         return id;
     }

@@ -166,12 +166,11 @@ public final class ClockSets {
 
     /**
      * Frees what is no longer needed. {@code roots} passes each set that is to stay through the function that it is
-     * given, once, and uses the result in its place. In a minor collection it may leave out the sets that are not young.
+     * given, once, and uses the result in its place. It is called twice, and passes the same sets both times. In a minor
+     * collection it may leave out the sets that are not young.
      */
     public void collect(boolean major, Consumer<IntUnaryOperator> roots) {
-        collector.begin(major);
-        roots.accept(collector::keep);
-        collector.end(major);
+        collector.collect(major, roots);
         unions.forget();
         projector.forget();
         elapse.forget();

@@ -5,42 +5,45 @@ import static org.reachline.clocks.NodeStore.HEADER_WORDS;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.child;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.reachline.task.MemoryAccount;
 
 /**
  * The copying garbage collector of a {@link NodeStore}. It makes the nodes that survive unique, by hash-consing. A
  * minor collection moves only young nodes. One thread uses it at a time.
+ *
+ * <p>Each look-up among the old nodes misses the processor's cache, and a node can be looked up only after its children.
+ * So nodes wait in waves, each of which depends only on those before it, and the look-ups of a wave overlap. A node's
+ * mark is minus the number of its wave while it waits, and then its new address.
  */
 final class Collector {
     private static final int FIRST_NURSERY_WORDS = 1 << 12;
-    private static final int MOST_NURSERY_WORDS = 1 << 19;
+    private static final int MOST_NURSERY_WORDS = Integer.getInteger("nursery", 1 << 19);
     private static final int LEAST_WORDS_FOR_MAJOR = 1 << 20;
     private static final int GROWTH_BEFORE_MAJOR = 3;
+    private static final int MOST_WAITING_NODES = Integer.getInteger("wave", 256);
 
     private final NodeStore store;
-    private final MemoryAccount memory;
+    private final UniqueNodes unique;
     private final EntryStack stack;
+    private final List<IntArrayList> waves = new ArrayList<>();
+    private final int[] hashes = new int[MOST_WAITING_NODES];
+    private final int[] bases = new int[MOST_WAITING_NODES + 1];
+    private int waitingNodes;
     private int nurseryWords = FIRST_NURSERY_WORDS;
     private long majorAtWords = LEAST_WORDS_FOR_MAJOR;
 
-    /** An open hash table of the old nodes: each slot is 0, or a hash and an address. */
-    private long[] unique;
-
-    private int uniqueCount;
-
-    /** The nodes copied so far. They will lie from the address {@code boundary}, below which nothing moves. */
-    private long[] survivors;
-
-    private int survivorWords;
+    /** Nothing moves below this address. */
     private int boundary;
 
     Collector(NodeStore store, MemoryAccount memory) {
         this.store = store;
-        this.memory = memory;
+        unique = new UniqueNodes(store, memory);
         stack = new EntryStack(memory);
-        unique = memory.newLongs(1 << 8);
-        survivors = memory.newLongs(1 << 10);
     }
 
     boolean minorDue() {
@@ -52,72 +55,84 @@ final class Collector {
         return store.oldEnd > majorAtWords + roots;
     }
 
-    void begin(boolean major) {
+    /** See {@link ClockSets#collect}. */
+    void collect(boolean major, Consumer<IntUnaryOperator> roots) {
         boundary = major ? FIRST_ADDRESS : store.oldEnd;
-        survivorWords = 0;
         if (major) {
-            Arrays.fill(unique, 0);
-            uniqueCount = 0;
+            unique.clear();
         }
-    }
-
-    /** Returns the reference that a set will have once the collection has ended. */
-    int keep(int set) {
-        if (set < boundary || set >= LEAF) {
+        unique.begin(boundary);
+        roots.accept(set -> {
+            enlist(set);
             return set;
-        }
-        int moved = store.mark(set);
-        return moved != 0 ? moved : copy(set);
-    }
-
-    void end(boolean major) {
-        System.arraycopy(survivors, 0, store.words, boundary, survivorWords);
-        store.oldEnd = boundary + survivorWords;
-        store.dropYoung();
+        });
+        moveWaves();
+        roots.accept(this::moved);
         nurseryWords = Math.min(MOST_NURSERY_WORDS, 2 * nurseryWords);
+        unique.end(nurseryWords);
+        store.dropYoung();
         if (major) {
             majorAtWords = Math.max(LEAST_WORDS_FOR_MAJOR, (long) GROWTH_BEFORE_MAJOR * store.oldEnd);
-            survivors = memory.resize(survivors, Math.min(survivors.length, nurseryWords));
         }
     }
 
-    private int copy(int address) {
-        int base = stack.top;
+    private boolean stays(int set) {
+        return set < boundary || set >= LEAF;
+    }
+
+    private int moved(int set) {
+        return stays(set) ? set : store.mark(set);
+    }
+
+    /** Puts a set's nodes into waves, and returns the number of a wave after which it has moved. */
+    private int enlist(int set) {
+        if (stays(set)) {
+            return 0;
+        }
+        int mark = store.mark(set);
+        return mark != 0 ? Math.max(0, -mark) : enlistNode(set);
+    }
+
+    private int enlistNode(int address) {
+        int before = 0;
         for (int index = address + HEADER_WORDS, limit = store.limit(address); index < limit; index++) {
-            long entry = store.words[index];
-            stack.append(base, Sets.end(entry), keep(child(entry)));
+            before = Math.max(before, enlist(child(store.words[index])));
         }
-        int moved = intern(base, stack.top - base, store.words[address + 1]);
-        stack.top = base;
-        store.setMark(address, moved);
-        return moved;
+        if (before == waves.size()) {
+            waves.add(new IntArrayList());
+        }
+        waves.get(before).add(address);
+        store.setMark(address, -(before + 1));
+        if (++waitingNodes == MOST_WAITING_NODES) {
+            moveWaves();
+        }
+        return before + 1;
     }
 
-    private int intern(int base, int length, long size) {
-        long hash = NodeStore.hash(stack.entries, base, length);
-        int mask = unique.length - 1;
-        int slot = (int) hash & mask;
-        for (; unique[slot] != 0; slot = slot + 1 & mask) {
-            int known = (int) unique[slot];
-            if (unique[slot] >>> Integer.SIZE == hash
-                    && (known < boundary
-                            ? NodeStore.has(store.words, known, stack.entries, base, length)
-                            : NodeStore.has(survivors, known - boundary, stack.entries, base, length))) {
-                return known;
+    private void moveWaves() {
+        for (IntArrayList wave : waves) {
+            move(wave.elements(), wave.size());
+            wave.clear();
+        }
+        waitingNodes = 0;
+    }
+
+    private void move(int[] addresses, int count) {
+        stack.top = 0;
+        for (int node = 0; node < count; node++) {
+            int base = stack.top;
+            for (int index = addresses[node] + HEADER_WORDS, limit = store.limit(addresses[node]); index < limit; index++) {
+                long entry = store.words[index];
+                stack.append(base, Sets.end(entry), moved(child(entry)));
             }
+            hashes[node] = (int) NodeStore.hash(stack.entries, base, stack.top - base);
+            bases[node + 1] = stack.top;
         }
-        long needed = (long) survivorWords + HEADER_WORDS + length;
-        if (needed > survivors.length) {
-            survivors = memory.resize(survivors, needed + needed / 2);
+        unique.prefetch(hashes, count);
+        for (int node = 0; node < count; node++) {
+            long size = store.words[addresses[node] + 1];
+            int length = bases[node + 1] - bases[node];
+            store.setMark(addresses[node], unique.intern(stack.entries, bases[node], length, hashes[node], size));
         }
-        int address = boundary + survivorWords;
-        NodeStore.write(survivors, survivorWords, stack.entries, base, length);
-        survivors[survivorWords + 1] = size;
-        survivorWords = (int) needed;
-        unique[slot] = hash << Integer.SIZE | address;
-        if (++uniqueCount > unique.length / 3 * 2) {
-            unique = HashSlots.doubled(unique, memory);
-        }
-        return address;
     }
 }

@@ -74,7 +74,7 @@ final class NodeStore {
     }
 
     void setMark(int address, int mark) {
-        words[address] = (words[address] & -1L << Integer.SIZE) | mark;
+        words[address] = (words[address] & -1L << Integer.SIZE) | Integer.toUnsignedLong(mark);
     }
 
     /** Pops the entries from {@code base} on, and returns the set that has them. */

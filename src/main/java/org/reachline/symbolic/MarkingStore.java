@@ -126,10 +126,10 @@ public final class MarkingStore {
         }
     }
 
-    /** Collects garbage if there is enough. {@code otherRoots} is as for {@link ClockSets#collect}. */
-    public void collectIfDue(BiConsumer<Boolean, IntUnaryOperator> otherRoots) {
+    /** Collects garbage if there is enough, and tells whether it did. {@code otherRoots} is as for {@link ClockSets#collect}. */
+    public boolean collectIfDue(BiConsumer<Boolean, IntUnaryOperator> otherRoots) {
         if (!sets.wantsCollection()) {
-            return;
+            return false;
         }
         boolean major = sets.wantsMajorCollection(size());
         sets.collect(major, keep -> {
@@ -143,6 +143,7 @@ public final class MarkingStore {
             otherRoots.accept(major, keep);
         });
         withYoungSets.clear();
+        return true;
     }
 
     private void keep(int marking, IntUnaryOperator keep) {

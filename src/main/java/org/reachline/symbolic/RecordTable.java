@@ -73,12 +73,12 @@ public final class RecordTable {
         int mask = slots.length - 1;
         int slot = hash & mask;
         for (long content; (content = slots[slot]) != 0; slot = slot + 1 & mask) {
-            if ((int) (content >>> Integer.SIZE) == hash && hasKey((int) content, words, from, length)) {
+            if (HashSlots.hashOf(content) == hash && hasKey((int) content, words, from, length)) {
                 return (int) content;
             }
         }
         int id = append(words, from, length);
-        slots[slot] = (long) hash << Integer.SIZE | id;
+        slots[slot] = HashSlots.content(hash, id);
         if (++size > slots.length / 4 * 3) {
             slots = HashSlots.doubled(slots, memory);
         }

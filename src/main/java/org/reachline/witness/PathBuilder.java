@@ -54,7 +54,7 @@ final class PathBuilder {
             State target = state;
             state = graph.pick(key, open(at), log.visit(at).set(), subset -> leadsTo(subset, target));
             backwards.add(interpreter.moveBetween(state, target).orElseThrow());
-            markings.collectIfDue(log::keep);
+            log.collectIfDue(markings);
         }
         return new Witness(goal, state.configuration(), List.copyOf(backwards.reversed()));
     }

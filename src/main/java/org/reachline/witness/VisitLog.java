@@ -2,6 +2,7 @@ package org.reachline.witness;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntUnaryOperator;
+import org.reachline.symbolic.MarkingStore;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -71,12 +72,17 @@ final class VisitLog {
         return new Arrival(arrivals.getInt(at), arrivals.getInt(at + 1), arrivals.getInt(at + 2));
     }
 
-    /** Keeps the sets through a garbage collection. */
-    void keep(boolean major, IntUnaryOperator keep) {
+    /** Lets a store collect its garbage, and keeps the logged sets through that. */
+    void collectIfDue(MarkingStore markings) {
+        if (markings.collectIfDue(this::keep)) {
+            collectedVisits = size();
+        }
+    }
+
+    private void keep(boolean major, IntUnaryOperator keep) {
         for (int index = major ? 0 : collectedVisits; index < size(); index++) {
             int at = index * VISIT_INTS + SET;
             visits.set(at, keep.applyAsInt(visits.getInt(at)));
         }
-        collectedVisits = size();
     }
 }

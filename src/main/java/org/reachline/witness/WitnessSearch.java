@@ -84,7 +84,7 @@ public final class WitnessSearch implements AutoCloseable {
     /** Does a bounded amount of work, or builds some paths. */
     public void advance() {
         for (int visits = 0; visits < VISITS_PER_SLICE && !finished(); visits++) {
-            markings.collectIfDue(log::keep);
+            log.collectIfDue(markings);
             int marking = order.next(wanted.values().iterator().next());
             if (marking != NONE) {
                 visit(marking);

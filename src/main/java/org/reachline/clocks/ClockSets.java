@@ -26,6 +26,7 @@ public final class ClockSets {
     private final Projector projector;
     private final TimeElapse elapse;
     private final MomentCounter counter;
+    private final CacheSize cacheSize = new CacheSize();
     private final Interner interner = new Interner();
 
     public ClockSets(MemoryAccount memory) {
@@ -44,11 +45,13 @@ public final class ClockSets {
     }
 
     public int union(int one, int other) {
+        cacheSize.countOperation();
         return unions.union(one, other);
     }
 
     /** Adds a set that is not empty to another. {@link #unionOf} and {@link #newOf} take the result apart. */
     public long addNew(int known, int offered) {
+        cacheSize.countOperation();
         return unions.addNew(known, offered);
     }
 
@@ -62,6 +65,7 @@ public final class ClockSets {
     }
 
     public int project(int set, Projection projection) {
+        cacheSize.countOperation();
         return set == EMPTY ? EMPTY : projector.project(set, projection, 0);
     }
 
@@ -93,13 +97,23 @@ public final class ClockSets {
                 id -> new Projection(id, kind, guard, cap, next));
     }
 
-    /** Returns the members that lie in a box. */
-    public int restrict(int set, Box box) {
+    /** Returns the projection that keeps the members in a box, which is not empty. */
+    public Projection restriction(Box box) {
         Projection projection = Projection.IDENTITY;
         for (Interval side : box.sides().reversed()) {
             projection = keep(side, INFINITY, projection);
         }
-        return project(set, projection);
+        return projection;
+    }
+
+    /** Returns the members that lie in a box. */
+    public int restrict(int set, Box box) {
+        return project(set, restriction(box));
+    }
+
+    /** Whether a {@link #restriction} leaves anything of a set. */
+    public boolean meets(int set, Projection restriction) {
+        return set != EMPTY && projector.meets(set, restriction);
     }
 
     /**
@@ -170,10 +184,12 @@ public final class ClockSets {
      * collection it may leave out the sets that are not young.
      */
     public void collect(boolean major, Consumer<IntUnaryOperator> roots) {
+        int cacheBits = cacheSize.next(youngWords());
         collector.collect(major, roots);
-        unions.forget();
-        projector.forget();
-        elapse.forget();
-        counter.forget();
+        store.dropYoung(cacheBits);
+        unions.forget(cacheBits);
+        projector.forget(cacheBits);
+        elapse.forget(cacheBits);
+        counter.forget(cacheBits);
     }
 }

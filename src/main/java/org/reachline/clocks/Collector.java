@@ -22,10 +22,10 @@ import org.reachline.task.MemoryAccount;
  */
 final class Collector {
     private static final int FIRST_NURSERY_WORDS = 1 << 12;
-    private static final int MOST_NURSERY_WORDS = Integer.getInteger("nursery", 1 << 19);
+    private static final int MOST_NURSERY_WORDS = 1 << 19;
     private static final int LEAST_WORDS_FOR_MAJOR = 1 << 20;
     private static final int GROWTH_BEFORE_MAJOR = 3;
-    private static final int MOST_WAITING_NODES = Integer.getInteger("wave", 256);
+    private static final int MOST_WAITING_NODES = 1 << 10;
 
     private final NodeStore store;
     private final UniqueNodes unique;
@@ -70,7 +70,6 @@ final class Collector {
         roots.accept(this::moved);
         nurseryWords = Math.min(MOST_NURSERY_WORDS, 2 * nurseryWords);
         unique.end(nurseryWords);
-        store.dropYoung();
         if (major) {
             majorAtWords = Math.max(LEAST_WORDS_FOR_MAJOR, (long) GROWTH_BEFORE_MAJOR * store.oldEnd);
         }
@@ -121,7 +120,9 @@ final class Collector {
         stack.top = 0;
         for (int node = 0; node < count; node++) {
             int base = stack.top;
-            for (int index = addresses[node] + HEADER_WORDS, limit = store.limit(addresses[node]); index < limit; index++) {
+            for (int index = addresses[node] + HEADER_WORDS, limit = store.limit(addresses[node]);
+                    index < limit;
+                    index++) {
                 long entry = store.words[index];
                 stack.append(base, Sets.end(entry), moved(child(entry)));
             }

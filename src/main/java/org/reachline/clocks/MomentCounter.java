@@ -53,8 +53,8 @@ final class MomentCounter {
         pool = memory.newLongs(4 * BLOCK);
     }
 
-    void forget() {
-        rows.clear();
+    void forget(int cacheBits) {
+        rows.clear(cacheBits);
         poolEnd = 0;
     }
 
@@ -173,7 +173,8 @@ final class MomentCounter {
             if (pool.length < MOST_POOL_WORDS) {
                 pool = memory.resize(pool, 2L * pool.length);
             }
-            forget();
+            rows.clear();
+            poolEnd = 0;
         }
         int row = poolEnd;
         pool[row + FIRST] = sums.first;

@@ -30,9 +30,6 @@ final class NodeStore {
     static final int SECOND_OPERAND = FIRST_OPERAND + HEADER_WORDS + 2;
     static final int FIRST_ADDRESS = SECOND_OPERAND + HEADER_WORDS + 2;
 
-    private static final int FIRST_RECENT_BITS = 9;
-    private static final int MOST_RECENT_BITS = 14;
-
     private final MemoryAccount memory;
     private long[] recent;
     long[] words;
@@ -45,7 +42,7 @@ final class NodeStore {
     NodeStore(MemoryAccount memory) {
         this.memory = memory;
         words = memory.newLongs(1 << 11);
-        recent = memory.newLongs(1 << FIRST_RECENT_BITS);
+        recent = memory.newLongs(1 << CacheSize.FIRST_BITS);
     }
 
     /**
@@ -144,12 +141,12 @@ final class NodeStore {
         }
     }
 
-    /** Forgets the young nodes. */
-    void dropYoung() {
+    /** Forgets the young nodes, and takes on a {@link CacheSize}. */
+    void dropYoung(int cacheBits) {
         youngEnd = oldEnd;
-        if (recent.length < 1 << MOST_RECENT_BITS) {
+        if (recent.length != 1 << cacheBits) {
             memory.free(recent);
-            recent = memory.newLongs(2L * recent.length);
+            recent = memory.newLongs(1L << cacheBits);
         } else {
             Arrays.fill(recent, 0);
         }

@@ -4,16 +4,13 @@ import java.util.Arrays;
 import org.reachline.task.MemoryAccount;
 
 /**
- * Remembers recent results. Whole keys are compared, so a collision costs only the result that it displaces. It is
- * small on purpose: a miss in the processor's cache costs more than most operations. One thread uses it at a time.
+ * Remembers recent results. Whole keys are compared, so a collision costs only the result that it displaces. One thread
+ * uses it at a time.
  */
 final class OperationCache {
-    private static final int FIRST_BITS = 9;
-    private static final int MOST_BITS = 14;
-
     private final MemoryAccount memory;
     private long[] keysAndValues;
-    private int bits = FIRST_BITS;
+    private int bits = CacheSize.FIRST_BITS;
 
     OperationCache(MemoryAccount memory) {
         this.memory = memory;
@@ -43,13 +40,18 @@ final class OperationCache {
         keysAndValues[slot + 1] = value;
     }
 
-    /** Forgets everything. It grows each time up to its limit, so that a small task never pays for a large table. */
-    void clear() {
-        if (bits < MOST_BITS) {
-            memory.free(keysAndValues);
-            keysAndValues = memory.newLongs(2 << ++bits);
+    /** Forgets everything, and takes on a {@link CacheSize}. */
+    void clear(int newBits) {
+        if (newBits == bits) {
+            clear();
         } else {
-            Arrays.fill(keysAndValues, 0);
+            bits = newBits;
+            memory.free(keysAndValues);
+            keysAndValues = memory.newLongs(2L << bits);
         }
+    }
+
+    void clear() {
+        Arrays.fill(keysAndValues, 0);
     }
 }

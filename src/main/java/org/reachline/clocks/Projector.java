@@ -26,8 +26,8 @@ final class Projector {
         cache = new OperationCache(memory);
     }
 
-    void forget() {
-        cache.clear();
+    void forget(int cacheBits) {
+        cache.clear(cacheBits);
     }
 
     /** The set is not empty. {@code copied} is the value that a level above has handed down. */
@@ -51,6 +51,32 @@ final class Projector {
         };
         cache.put(slot, key, Sets.entry(copied, result));
         return result;
+    }
+
+    /** Whether a set that is not empty has a member in the guards of a projection that only keeps. It makes no nodes. */
+    boolean meets(int set, Projection guard) {
+        if (guard == Projection.IDENTITY) {
+            return true;
+        }
+        if (set >= LEAF) {
+            return Sets.low(set) <= guard.high && Sets.high(set) >= guard.low;
+        }
+        long key = OperationCache.key(set, guard.id + 1);
+        int slot = cache.slot(key);
+        if (cache.holds(slot, key)) {
+            return cache.value(slot) == 1;
+        }
+        boolean any = false;
+        long from = 0;
+        for (int index = set + HEADER_WORDS, limit = store.limit(set);
+                index < limit && from <= guard.high && !any;
+                index++) {
+            long entry = store.words[index];
+            from = end(entry);
+            any = child(entry) != EMPTY && from > guard.low && meets(child(entry), guard.next);
+        }
+        cache.put(slot, key, any ? 1 : 0);
+        return any;
     }
 
     private static int projectLeaf(int leaf, Projection step) {

@@ -34,8 +34,8 @@ final class TimeElapse {
         cache = new OperationCache(memory);
     }
 
-    void forget() {
-        cache.clear();
+    void forget(int cacheBits) {
+        cache.clear(cacheBits);
     }
 
     /** Returns the moments that a set's members pass, but for some at which nothing can happen. It is not empty. */

@@ -30,9 +30,9 @@ final class Unions {
         added = new OperationCache(memory);
     }
 
-    void forget() {
-        united.clear();
-        added.clear();
+    void forget(int cacheBits) {
+        united.clear(cacheBits);
+        added.clear(cacheBits);
     }
 
     int union(int one, int other) {

@@ -27,6 +27,12 @@ final class Action {
     /** Is null if no moment lies in the guard. */
     final @Nullable Box guard;
 
+    /** Keeps the moments in the guard. */
+    final Projection restriction;
+
+    /** Whether it applies to the moments of a set, and not to the set itself. */
+    final boolean waits;
+
     private final boolean switches;
     private final long[] keptStops;
     private @Nullable MomentQuery passing;
@@ -67,6 +73,8 @@ final class Action {
                     : sets.keep(guard.side(position), stopsSooner ? stop : INFINITY, below);
         }
         projection = below;
+        restriction = guard == null ? Projection.IDENTITY : sets.restriction(guard);
+        waits = timing.waits();
     }
 
     /** Returns how many edges with this action leave a set of states. */
@@ -74,8 +82,8 @@ final class Action {
         if (guard == null) {
             return 0;
         }
-        if (!timing.waits()) {
-            return sets.size(sets.restrict(set, guard));
+        if (!waits) {
+            return sets.size(sets.project(set, restriction));
         }
         if (passing == null) {
             passing = timing.passing(guard);

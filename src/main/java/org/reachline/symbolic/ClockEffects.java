@@ -146,7 +146,8 @@ final class ClockEffects {
         }
         List<Timing.Starter> starters = new ArrayList<>();
         for (int at = 2; at < timings.keyLength(); at += 2 + WINDOW_WORDS * timings.keyWord(at + 1)) {
-            starters.add(new Timing.Starter(windowsAt(timings, at + 1), timings.keyWord(at) == LINGERS, timings.keyWord(at) == NEVER_DUE));
+            starters.add(new Timing.Starter(
+                    windowsAt(timings, at + 1), timings.keyWord(at) == LINGERS, timings.keyWord(at) == NEVER_DUE));
         }
         int kind = timings.keyWord(1);
         return timings.add(

@@ -22,7 +22,8 @@ sealed interface Label {
      * @param timedPlaces the timed ones among them, which come first
      * @param stops those of the timed places
      */
-    record Step(int id, int[] transitions, int[] positions, long[] changes, int[] timedPlaces, long[] stops) implements Label {
+    record Step(int id, int[] transitions, int[] positions, long[] changes, int[] timedPlaces, long[] stops)
+            implements Label {
         static Step of(int id, MarkingKeys keys, int configuration, int[] transitions) {
             Net net = keys.nets().get(configuration);
             int[] positionOfPlace = keys.order().positions(configuration);
@@ -32,7 +33,8 @@ sealed interface Label {
                 transition.takes().forEach(take -> changes.addTo(positionOfPlace[take.place()], -take.weight()));
                 transition.puts().forEach(put -> changes.addTo(positionOfPlace[put.place()], put.weight()));
             }
-            int[] timedPlaces = changes.keySet().intStream()
+            int[] timedPlaces = changes.keySet()
+                    .intStream()
                     .map(position -> keys.order().places(configuration)[position])
                     .filter(place -> net.stop(place) > 0)
                     .toArray();
@@ -40,7 +42,9 @@ sealed interface Label {
                     id,
                     transitions,
                     changes.keySet().toIntArray(),
-                    changes.values().toLongArray(), timedPlaces, Arrays.stream(timedPlaces).mapToLong(net::stop).toArray());
+                    changes.values().toLongArray(),
+                    timedPlaces,
+                    Arrays.stream(timedPlaces).mapToLong(net::stop).toArray());
         }
 
         @Override

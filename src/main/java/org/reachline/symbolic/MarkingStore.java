@@ -28,12 +28,16 @@ public final class MarkingStore {
     /** In the field {@link #LAYOUT}: the marking is listed in {@link #withYoungSets}. */
     private static final int LISTED = 1 << 31;
 
+    /** A collection returns to the listed markings, which is cheap while they are still in the processor's cache. */
+    private static final int MOST_LISTED = 1 << 14;
+
     private final SetGraph graph;
     private final ClockSets sets;
     private final Layouts layouts;
     private final RecordTable markings;
     private final RecordTable moveLists;
     private final IntArrayList withYoungSets = new IntArrayList();
+    private final IntArrayList wantedLists = new IntArrayList();
 
     public MarkingStore(SetGraph graph, MemoryAccount memory) {
         this.graph = graph;
@@ -50,6 +54,21 @@ public final class MarkingStore {
     /** Returns the marking with a key, which is added if it is new. */
     public int intern(IntArrayList key) {
         return markings.intern(key);
+    }
+
+    /** Replaces the contents of {@code targets} by the marking of each successor. */
+    public void intern(Successors successors, IntArrayList targets) {
+        successors.intern(markings, targets);
+    }
+
+    /** Fetches what the visits of some markings will read first. See {@link org.reachline.clocks.Prefetch}. */
+    public void prefetch(IntArrayList some) {
+        markings.prefetch(some.elements(), some.size());
+        wantedLists.size(some.size());
+        for (int index = 0; index < some.size(); index++) {
+            wantedLists.elements()[index] = markings.get(some.getInt(index), MOVES);
+        }
+        moveLists.prefetch(wantedLists.elements(), some.size());
     }
 
     /** See {@link RecordTable#next}. */
@@ -93,6 +112,11 @@ public final class MarkingStore {
         put(marking, PENDING, sets.union(pending(marking), fitted));
     }
 
+    /** Adds one of some successors to the pending set of its marking. */
+    public void offer(int marking, Successors successors, int index) {
+        offer(marking, layouts.get(successors.layout(index)), successors.set(index));
+    }
+
     /** Adds to a marking's visited set, and returns how many states that gains. */
     public long restore(int marking, Layout layout, int set) {
         return sets.size(addVisited(marking, fit(marking, layout, set)));
@@ -128,7 +152,7 @@ public final class MarkingStore {
 
     /** Collects garbage if there is enough, and tells whether it did. {@code otherRoots} is as for {@link ClockSets#collect}. */
     public boolean collectIfDue(BiConsumer<Boolean, IntUnaryOperator> otherRoots) {
-        if (!sets.wantsCollection()) {
+        if (!sets.wantsCollection() && withYoungSets.size() < MOST_LISTED) {
             return false;
         }
         boolean major = sets.wantsMajorCollection(size());

@@ -115,7 +115,7 @@ final class MoveCompiler implements StepRelation.Visitor {
     @Override
     public boolean wants(ClockGuard guard) {
         Action test = effects.ofGuard(requireNonNull(timing), guard);
-        return test.guard != null && sets.project(moments, test.projection) != EMPTY;
+        return test.guard != null && sets.meets(moments, test.restriction);
     }
 
     @Override
@@ -128,10 +128,7 @@ final class MoveCompiler implements StepRelation.Visitor {
         }
         Label step = labels.find();
         if (step == null) {
-            step = labels.add(Label.Step.of(
-                    labels.nextId(),
-                    keys, configuration,
-                    Arrays.copyOf(transitions, count)));
+            step = labels.add(Label.Step.of(labels.nextId(), keys, configuration, Arrays.copyOf(transitions, count)));
         }
         add(effects.ofStep(requireNonNull(timing), guard, (Label.Step) step), step);
     }

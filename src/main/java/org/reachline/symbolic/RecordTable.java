@@ -1,8 +1,10 @@
 package org.reachline.symbolic;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.reachline.clocks.HashSlots;
+import org.reachline.clocks.Prefetch;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -18,9 +20,12 @@ public final class RecordTable {
     private static final int PAGE_BITS = 14;
     private static final int PAGE_INTS = 1 << PAGE_BITS;
     private static final int FIRST_PAGE_INTS = 1 << 8;
+    private static final int INTS_PER_CACHE_LINE = 16;
 
     private final MemoryAccount memory;
     private final int fields;
+    private final Prefetch prefetch = new Prefetch();
+    private int[] candidates = {};
 
     /** A page ends with a length of -1. A record longer than a page has one to itself. */
     private int[][] pages = new int[4][];
@@ -83,6 +88,27 @@ public final class RecordTable {
             slots = HashSlots.doubled(slots, memory);
         }
         return id;
+    }
+
+    /** Fetches what a search for keys with these hashes will read. See {@link Prefetch}. */
+    void prefetchKeys(int[] hashes, int count) {
+        prefetch.use(HashSlots.readHomes(slots, hashes, count));
+        candidates = IntArrays.grow(candidates, count);
+        for (int index = 0; index < count; index++) {
+            candidates[index] = HashSlots.firstValue(slots, hashes[index]);
+        }
+        prefetch(candidates, count);
+    }
+
+    /** Fetches the beginnings of some records, which are all of most. An id may be {@link #NONE}. */
+    void prefetch(int[] ids, int count) {
+        int read = 0;
+        for (int index = 0; index < count; index++) {
+            int[] page = pages[ids[index] >>> PAGE_BITS];
+            int start = ids[index] & PAGE_INTS - 1;
+            read += page[start] + page[Math.min(page.length - 1, start + INTS_PER_CACHE_LINE)];
+        }
+        prefetch.use(read);
     }
 
     /** Takes two words at a time, since each multiplication waits for the one before. */

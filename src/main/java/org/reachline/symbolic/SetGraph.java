@@ -90,10 +90,10 @@ public final class SetGraph {
         if (moves.size() == FIRST_MOVE) {
             return;
         }
-        int moments = effects.timing(moves.getInt(TIMING)).moments(set);
+        int moments = timing(moves).moments(set);
         for (int index = FIRST_MOVE; index < moves.size(); index += 2) {
             Action action = effects.action(moves.getInt(index));
-            int successors = sets.project(action.timing.waits() ? moments : set, action.projection);
+            int successors = sets.project(action.waits ? moments : set, action.projection);
             if (successors != EMPTY) {
                 target.clear();
                 target.addElements(0, key.elements(), 0, key.size());

@@ -27,6 +27,7 @@ import org.reachline.symbolic.MarkingKeys;
 import org.reachline.symbolic.MarkingStore;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StandstillFinder;
+import org.reachline.symbolic.Successors;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -41,6 +42,11 @@ import org.reachline.task.MemoryPool;
 final class ClockSetShards implements Shards {
     /** Work is counted in words of new nodes. A visit costs about this much besides. */
     private static final int WORK_PER_VISIT = 40;
+
+    /** Cheap visits are made several at once, so that their waits for memory overlap. */
+    private static final int MOST_VISITS_AT_ONCE = 32;
+
+    private static final int WORK_AT_ONCE = 4_000;
 
     private static final int MARKINGS_PER_COUNT = 64;
 
@@ -64,15 +70,21 @@ final class ClockSetShards implements Shards {
     private final List<Sighting> sightings = new ArrayList<>();
     private final IntArrayList targets = new IntArrayList();
     private final Consumer<Goal> sight = this::sight;
-    private final SetGraph.Sink offerSuccessors = (target, layout, set) -> targets.add(offer(target, layout, set));
+    private final IntArrayList taken = new IntArrayList();
+    private final List<Visit> visits = new ArrayList<>();
+    private final Successors successors = new Successors();
+    private final IntArrayList unplacedKey = new IntArrayList();
     private final IntArrayList key = new IntArrayList();
     private final IntArrayList moves = new IntArrayList();
     private final boolean[] deadlocked;
     private ShardMap map = new ShardMap(new byte[0], new short[0]);
     private ShardFunction function;
     private int self;
-    private int expandingTag = NO_SHARD;
+    private int visitsAtOnce = 1;
     private int lastCounted = NONE;
+
+    /** A visit whose successors, which end at this index, are yet to be offered. */
+    private record Visit(int marking, boolean expandedBefore, int work, int successorsEnd) {}
 
     ClockSetShards(MarkingKeys keys, MemoryPool pool, Portions portions) {
         this.portions = portions;
@@ -109,8 +121,7 @@ final class ClockSetShards implements Shards {
                 markings.setTag(marking, NO_SHARD);
             }
             if (markings.visited(marking) != EMPTY || markings.pending(marking) != EMPTY) {
-                markings.readKey(marking, key);
-                int owner = ownerOf(marking, key);
+                int owner = ownerOf(marking);
                 if (owner != self) {
                     outbox.add(owner, marking);
                 } else if (markings.pending(marking) != EMPTY) {
@@ -131,7 +142,7 @@ final class ClockSetShards implements Shards {
         BatchReader.read(batch, graph, (arrived, layout, visited, pending) -> {
             if (visited != EMPTY) {
                 int marking = markings.intern(arrived);
-                int owner = ownerOf(marking, arrived);
+                int owner = ownerOf(marking);
                 if (owner != self && holdsNothing(marking)) {
                     outbox.add(owner, marking);
                 }
@@ -148,7 +159,7 @@ final class ClockSetShards implements Shards {
         boolean any = frontier.hasNext();
         for (long work = 0; work < portions.work() && frontier.hasNext(); ) {
             collectIfDue();
-            work += visit(frontier.next());
+            work += visitSome();
         }
         return any;
     }
@@ -168,22 +179,49 @@ final class ClockSetShards implements Shards {
         frontier.endRounds();
     }
 
-    private int visit(int marking) {
+    private long visitSome() {
+        frontier.take(visitsAtOnce, taken);
+        markings.prefetch(taken);
+        visits.clear();
+        successors.clear();
+        for (int index = 0; index < taken.size(); index++) {
+            visits.add(visit(taken.getInt(index)));
+        }
+        markings.intern(successors, targets);
+        long work = 0;
+        for (int index = 0; index < visits.size(); index++) {
+            work += offerSuccessors(
+                    visits.get(index), index == 0 ? 0 : visits.get(index - 1).successorsEnd());
+        }
+        // Under concurrent firing, neighbours in the queue often lead to each other, and would be visited twice.
+        int most = graph.reusable() ? MOST_VISITS_AT_ONCE : 1;
+        visitsAtOnce = Math.clamp(Math.min(WORK_AT_ONCE, portions.work()) * visits.size() / work, 1, most);
+        return work;
+    }
+
+    private Visit visit(int marking) {
         int wordsBefore = sets.youngWords();
         boolean expandedBefore = markings.visited(marking) != EMPTY;
         int fresh = markings.visit(marking);
-        targets.clear();
         if (fresh != EMPTY) {
             count(marking, sets.size(fresh));
             examine(marking, fresh);
             growth.see(key, markings.layout(marking), fresh);
-            expandingTag = markings.tag(marking);
-            graph.expand(key, moves, fresh, offerSuccessors);
-            expandingTag = NO_SHARD;
+            graph.expand(key, moves, fresh, successors);
         }
-        int work = WORK_PER_VISIT + sets.youngWords() - wordsBefore;
-        frontier.recordWork(work, expandedBefore);
-        sampler.record(marking, targets, work);
+        return new Visit(marking, expandedBefore, WORK_PER_VISIT + sets.youngWords() - wordsBefore, successors.size());
+    }
+
+    /** Returns the work of the whole visit. */
+    private int offerSuccessors(Visit visit, int start) {
+        int wordsBefore = sets.youngWords();
+        for (int index = start; index < visit.successorsEnd(); index++) {
+            enqueue(targets.getInt(index), markings.tag(visit.marking()));
+            markings.offer(targets.getInt(index), successors, index);
+        }
+        int work = visit.work() + sets.youngWords() - wordsBefore;
+        frontier.recordWork(work, visit.expandedBefore());
+        sampler.record(visit.marking(), targets, start, visit.successorsEnd(), work);
         return work;
     }
 
@@ -198,24 +236,29 @@ final class ClockSetShards implements Shards {
         }
     }
 
-    private int offer(IntArrayList target, Layout layout, int set) {
+    private void offer(IntArrayList target, Layout layout, int set) {
         int marking = markings.intern(target);
-        int owner = ownerOf(marking, target);
+        enqueue(marking, NO_SHARD);
+        markings.offer(marking, layout, set);
+    }
+
+    /** Lists a marking that is about to be offered a set, unless it is listed. */
+    private void enqueue(int marking, int sourceTag) {
+        int owner = ownerOf(marking);
         if (owner != self) {
             if (holdsNothing(marking)) {
                 outbox.add(owner, marking);
             }
         } else if (markings.pending(marking) == EMPTY) {
-            boolean fromOtherShard = expandingTag != NO_SHARD && expandingTag != markings.tag(marking);
+            boolean fromOtherShard = sourceTag != NO_SHARD && sourceTag != markings.tag(marking);
             frontier.add(marking, markings.visited(marking) != EMPTY, fromOtherShard);
         }
-        markings.offer(marking, layout, set);
-        return marking;
     }
 
-    private int ownerOf(int marking, IntArrayList itsKey) {
+    private int ownerOf(int marking) {
         if (markings.tag(marking) == NO_SHARD) {
-            markings.setTag(marking, function.shardOf(itsKey) + 1);
+            markings.readKey(marking, unplacedKey);
+            markings.setTag(marking, function.shardOf(unplacedKey) + 1);
         }
         return map.owners()[markings.tag(marking) - 1];
     }

@@ -20,13 +20,14 @@ final class EdgeSampler {
     private long nextAtWork;
     private long workAtLastSample;
 
-    void record(int source, IntArrayList targets, long work) {
+    /** The source's successors are a range of {@code targets}. */
+    void record(int source, IntArrayList targets, int from, int to, long work) {
         totalWork += work;
         for (int copies = 0; nextAtWork < totalWork && copies < CAPACITY; copies++) {
             int index = 2 * (int) (recorded++ % CAPACITY);
             pairs.size(Math.max(pairs.size(), index + 2));
             pairs.set(index, source);
-            pairs.set(index + 1, targets.isEmpty() ? source : targets.getInt((int) (recorded % targets.size())));
+            pairs.set(index + 1, from == to ? source : targets.getInt(from + (int) (recorded % (to - from))));
             nextAtWork += Math.clamp(totalWork / (2 * CAPACITY), SHORTEST_STRETCH, LONGEST_STRETCH);
         }
     }

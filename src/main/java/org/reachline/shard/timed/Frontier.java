@@ -1,6 +1,7 @@
 package org.reachline.shard.timed;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The order in which markings with pending states are expanded. One thread uses it at a time.
@@ -18,6 +19,8 @@ final class Frontier {
 
     /** Order matters once this many times as much work goes into expanding markings again as into new ones. */
     private static final double REPETITION_FOR_ROUNDS = 2;
+
+    private static final int READY_PER_TAKEN = 64;
 
     private final IntArrayFIFOQueue ready = new IntArrayFIFOQueue();
     private final IntArrayFIFOQueue nextRound = new IntArrayFIFOQueue();
@@ -38,11 +41,18 @@ final class Frontier {
         return !ready.isEmpty() || (!inRounds && !held.isEmpty());
     }
 
-    int next() {
+    /**
+     * Replaces the contents of a list by the next markings, at least one. They will not see each other's successors, so
+     * they are only a small part of those that are ready.
+     */
+    void take(int most, IntArrayList markings) {
         if (ready.isEmpty()) {
             makeReady(held);
         }
-        return ready.dequeueInt();
+        markings.clear();
+        for (int left = Math.clamp(ready.size() / READY_PER_TAKEN, 1, most); left > 0; left--) {
+            markings.add(ready.dequeueInt());
+        }
     }
 
     void beginRound(boolean admit) {

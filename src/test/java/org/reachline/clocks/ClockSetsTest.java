@@ -1,0 +1,244 @@
+package org.reachline.clocks;
+
+import static com.google.common.collect.Sets.difference;
+import static com.google.common.collect.Sets.filter;
+import static com.google.common.collect.Sets.union;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.clocks.Sets.EMPTY;
+import static org.reachline.clocks.Sets.INFINITY;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.reachline.store.NumberReader;
+import org.reachline.store.NumberWriter;
+
+/** Compares each operation with what it means for plain sets of vectors. */
+class ClockSetsTest {
+    private static final int SEEDS = 300;
+
+    private static void forEachSeed(Consumer<PlainSets> claim) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            try {
+                claim.accept(new PlainSets(seed));
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+        }
+    }
+
+    @Test
+    void addingASetGivesTheUnionAndWhatWasNew() {
+        forEachSeed(plain -> {
+            Set<List<Long>> known = plain.vectors();
+            Set<List<Long>> offered = plain.vectors();
+            int both = plain.sets.union(plain.diagram(known), plain.diagram(offered));
+            long added = plain.sets.addNew(plain.diagram(known), plain.diagram(offered));
+
+            plain.assertMembers(both, union(known, offered));
+            plain.assertMembers(ClockSets.unionOf(added), union(known, offered));
+            plain.assertMembers(ClockSets.newOf(added), difference(offered, known));
+            assertThat(ClockSets.newOf(plain.sets.addNew(both, plain.diagram(offered))))
+                    .isEqualTo(EMPTY);
+        });
+    }
+
+    @Test
+    void aRestrictionKeepsTheMembersInItsBox() {
+        forEachSeed(plain -> {
+            Set<List<Long>> vectors = plain.vectors();
+            int set = plain.diagram(vectors);
+            for (Box box : plain.boxes()) {
+                Set<List<Long>> inside = filter(vectors, vector -> PlainSets.contains(box, vector));
+
+                plain.assertMembers(plain.sets.restrict(set, box), inside);
+                assertThat(plain.sets.meets(set, plain.sets.restriction(box))).isEqualTo(!inside.isEmpty());
+            }
+        });
+    }
+
+    @Test
+    void aProjectionGuardsCapsAndDropsLevels() {
+        forEachSeed(plain -> {
+            Set<List<Long>> expected = plain.vectors();
+            int set = plain.diagram(expected);
+            Box guard = plain.box();
+            expected = filter(expected, vector -> PlainSets.contains(guard, vector));
+            Projection projection = Projection.IDENTITY;
+            for (int level = plain.levels - 1; level >= 0; level--) {
+                int index = level;
+                if (plain.random.nextInt(3) == 0) {
+                    projection = plain.sets.drop(guard.side(level), projection);
+                    expected = edited(expected, vector -> vector.remove(index));
+                } else {
+                    long cap = plain.random.nextBoolean() ? plain.value(level) : INFINITY;
+                    projection = plain.sets.keep(guard.side(level), cap, projection);
+                    expected = edited(expected, vector -> vector.set(index, Math.min(cap, vector.get(index))));
+                }
+            }
+
+            plain.assertMembers(plain.sets.project(set, projection), expected);
+        });
+    }
+
+    @Test
+    void anInsertedLevelHoldsACopiedValueOrZero() {
+        forEachSeed(plain -> {
+            Set<List<Long>> vectors = plain.vectors();
+            int target = plain.random.nextInt(plain.levels + 1);
+            int source = plain.random.nextInt(-1, target);
+            Projection projection = plain.sets.insert(Projection.IDENTITY);
+            for (int level = target - 1; level >= 0; level--) {
+                projection = level == source
+                        ? plain.sets.copy(projection)
+                        : plain.sets.keep(Interval.ALL, INFINITY, projection);
+            }
+
+            plain.assertMembers(
+                    plain.sets.project(plain.diagram(vectors), projection),
+                    edited(vectors, vector -> vector.add(target, source < 0 ? 0 : vector.get(source))));
+        });
+    }
+
+    @Test
+    void timePassesUntilAMemberIsDueOrItsClocksHaveStopped() {
+        forEachSeed(plain -> {
+            Set<List<Long>> vectors = plain.vectors();
+            long[] stops = IntStream.range(0, plain.levels)
+                    .mapToLong(level -> plain.largest(level) + plain.random.nextInt(1, 9))
+                    .toArray();
+            List<Box> due = plain.boxes();
+            List<Box> active =
+                    Stream.concat(due.stream(), plain.boxes().stream()).toList();
+            Set<List<Long>> passed = new HashSet<>();
+            for (List<Long> vector : vectors) {
+                for (List<Long> moment = vector; passed.add(moment) && !inAny(due, moment); ) {
+                    List<Long> later = after(moment, 1);
+                    moment = IntStream.range(0, stops.length)
+                            .mapToObj(level -> Math.min(stops[level], later.get(level)))
+                            .toList();
+                }
+            }
+            int every = plain.sets.moments(plain.diagram(vectors), plain.sets.waitRule(stops, due, null));
+            int wanted = plain.sets.moments(plain.diagram(vectors), plain.sets.waitRule(stops, due, active));
+
+            plain.assertMembers(every, passed);
+            plain.assertMembers(plain.sets.union(wanted, every), passed);
+            assertThat(filter(passed, moment -> inAny(active, moment))).allMatch(moment -> plain.has(wanted, moment));
+        });
+    }
+
+    @Test
+    void timeJumpsOverALongWaitInWhichNothingHappens() {
+        PlainSets plain = new PlainSets(0);
+        long end = Integer.MAX_VALUE;
+        Box due = Box.all(2).meet(1, Interval.from(end));
+        int start = plain.diagram(Set.of(List.of(0L, 5L), List.of(3L, 0L)));
+        int moments = plain.sets.moments(start, plain.sets.waitRule(new long[] {end, end}, List.of(due), List.of(due)));
+
+        assertThat(plain.sets.size(moments)).isLessThan(10);
+        plain.assertMembers(plain.sets.restrict(moments, due), Set.of(List.of(end - 5, end), List.of(end, end)));
+        assertThat(plain.sets.count(start, plain.sets.momentQuery(-1, List.of(due), due), Interval.ALL))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aQueryCountsThePairsOfAMemberAndAWait() {
+        forEachSeed(plain -> {
+            int absent = plain.random.nextInt(-1, plain.levels);
+            Set<List<Long>> vectors =
+                    absent < 0 ? plain.vectors() : edited(plain.vectors(), vector -> vector.set(absent, 0L));
+            List<Box> due = plain.boxes();
+            Box guard = plain.box();
+            Interval waits = new Interval(plain.random.nextInt(3), plain.random.nextInt(2, 150));
+            long pairs = 0;
+            for (List<Long> vector : vectors) {
+                for (long wait = 0;
+                        wait <= waits.high() && (wait == 0 || !inAny(due, after(vector, wait - 1)));
+                        wait++) {
+                    pairs += waits.contains(wait) && PlainSets.contains(guard, after(vector, wait)) ? 1 : 0;
+                }
+            }
+            int set = plain.diagram(absent < 0 ? vectors : edited(vectors, vector -> vector.remove(absent)));
+
+            assertThat(plain.sets.count(set, plain.sets.momentQuery(absent, due, guard), waits))
+                    .isEqualTo(pairs);
+        });
+    }
+
+    @Test
+    void thePickedMemberHasTheProperty() {
+        forEachSeed(plain -> {
+            Set<List<Long>> vectors = plain.vectors();
+            List<Long> wanted = List.copyOf(vectors).get(plain.random.nextInt(vectors.size()));
+
+            assertThat(plain.sets.pick(plain.diagram(vectors), subset -> plain.has(subset, wanted)))
+                    .isEqualTo(Longs.toArray(wanted));
+        });
+    }
+
+    @Test
+    void writtenSetsAreReadBackInAnotherStore() {
+        forEachSeed(plain -> {
+            Set<List<Long>> repeated = plain.vectors();
+            List<Set<List<Long>>> all = List.of(repeated, Set.of(), plain.vectors(), repeated);
+            int[] diagrams = all.stream().mapToInt(plain::diagram).toArray();
+            NumberWriter out = new NumberWriter();
+            try (SetWriter writer = plain.sets.writer(out)) {
+                Arrays.stream(diagrams).forEach(writer::write);
+            }
+            PlainSets other = new PlainSets(0);
+            SetReader reader = other.sets.reader(new NumberReader(out.toBytes()));
+
+            all.forEach(vectors -> other.assertMembers(reader.read(), vectors));
+        });
+    }
+
+    @Test
+    void collectionsKeepTheirRootsAndMakeEqualSetsOne() {
+        forEachSeed(plain -> {
+            List<Set<List<Long>>> expected = new ArrayList<>();
+            List<Integer> roots = new ArrayList<>();
+            for (int round = 0; round < 3; round++) {
+                for (int added = plain.random.nextInt(1, 12); added > 0; added--) {
+                    expected.add(plain.vectors());
+                    roots.add(plain.diagram(expected.getLast()));
+                }
+                roots.add(plain.diagram(List.copyOf(expected.getFirst()).reversed()));
+                expected.add(expected.getFirst());
+                plain.sets.collect(plain.random.nextBoolean(), keep -> roots.replaceAll(keep::applyAsInt));
+
+                assertThat(roots.getLast()).isEqualTo(roots.getFirst());
+            }
+            for (int index = 0; index < roots.size(); index++) {
+                plain.assertMembers(roots.get(index), expected.get(index));
+            }
+        });
+    }
+
+    private static Set<List<Long>> edited(Set<List<Long>> vectors, Consumer<List<Long>> edit) {
+        return vectors.stream()
+                .map(vector -> {
+                    List<Long> copy = new ArrayList<>(vector);
+                    edit.accept(copy);
+                    return copy;
+                })
+                .collect(toSet());
+    }
+
+    private static List<Long> after(List<Long> vector, long wait) {
+        return vector.stream().map(value -> value + wait).toList();
+    }
+
+    private static boolean inAny(List<Box> boxes, List<Long> vector) {
+        return boxes.stream().anyMatch(box -> PlainSets.contains(box, vector));
+    }
+}

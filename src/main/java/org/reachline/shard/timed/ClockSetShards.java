@@ -46,7 +46,7 @@ final class ClockSetShards implements Shards {
     /** Cheap visits are made several at once, so that their waits for memory overlap. */
     private static final int MOST_VISITS_AT_ONCE = 32;
 
-    private static final int WORK_AT_ONCE = 4_000;
+    private static final long WORK_AT_ONCE = 4_000;
 
     private static final int MARKINGS_PER_COUNT = 64;
 

@@ -4,7 +4,6 @@ import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.INFINITY;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -173,19 +172,25 @@ public final class ClockSets {
         return collector.minorDue();
     }
 
+    /** Passes the sets that are to stay through a function, once each, and uses the results in their place. */
+    @FunctionalInterface
+    public interface Roots {
+        /** Unless {@code all} are wanted, it may leave out the sets that are not young. */
+        void update(boolean all, IntUnaryOperator keep);
+    }
+
     /** Whether the next collection should be a major one, given how many sets that would have to keep. */
     public boolean wantsMajorCollection(long roots) {
         return collector.majorDue(roots);
     }
 
-    /**
-     * Frees what is no longer needed. {@code roots} passes each set that is to stay through the function that it is
-     * given, once, and uses the result in its place. It is called twice, and passes the same sets both times. In a minor
-     * collection it may leave out the sets that are not young.
-     */
-    public void collect(boolean major, Consumer<IntUnaryOperator> roots) {
+    /** Frees the young nodes that are no longer needed, or all such nodes. The roots are updated several times. */
+    public void collect(boolean major, Roots roots) {
         int cacheBits = cacheSize.next(youngWords());
-        collector.collect(major, roots);
+        collector.collectYoung(keep -> roots.update(false, keep));
+        if (major) {
+            collector.collectOld(keep -> roots.update(true, keep));
+        }
         store.dropYoung(cacheBits);
         unions.forget(cacheBits);
         projector.forget(cacheBits);

@@ -1,6 +1,5 @@
 package org.reachline.clocks;
 
-import static org.reachline.clocks.NodeStore.FIRST_ADDRESS;
 import static org.reachline.clocks.NodeStore.HEADER_WORDS;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.child;
@@ -13,8 +12,8 @@ import java.util.function.IntUnaryOperator;
 import org.reachline.task.MemoryAccount;
 
 /**
- * The copying garbage collector of a {@link NodeStore}. It makes the nodes that survive unique, by hash-consing. A
- * minor collection moves only young nodes. One thread uses it at a time.
+ * The garbage collector of a {@link NodeStore}. A minor collection copies the young nodes that survive, and makes them
+ * unique by hash-consing. A major one is left to a {@link Compactor}. One thread uses it at a time.
  *
  * <p>Each look-up among the old nodes misses the processor's cache, and a node can be looked up only after its children.
  * So nodes wait in waves, each of which depends only on those before it, and the look-ups of a wave overlap. A node's
@@ -24,10 +23,11 @@ final class Collector {
     private static final int FIRST_NURSERY_WORDS = 1 << 12;
     private static final int MOST_NURSERY_WORDS = 1 << 19;
     private static final int LEAST_WORDS_FOR_MAJOR = 1 << 20;
-    private static final int GROWTH_BEFORE_MAJOR = 3;
+    private static final int GROWTH_BEFORE_MAJOR = Integer.getInteger("growth", 3);
     private static final int MOST_WAITING_NODES = 1 << 10;
 
     private final NodeStore store;
+    private final MemoryAccount memory;
     private final UniqueNodes unique;
     private final EntryStack stack;
     private final List<IntArrayList> waves = new ArrayList<>();
@@ -37,11 +37,9 @@ final class Collector {
     private int nurseryWords = FIRST_NURSERY_WORDS;
     private long majorAtWords = LEAST_WORDS_FOR_MAJOR;
 
-    /** Nothing moves below this address. */
-    private int boundary;
-
     Collector(NodeStore store, MemoryAccount memory) {
         this.store = store;
+        this.memory = memory;
         unique = new UniqueNodes(store, memory);
         stack = new EntryStack(memory);
     }
@@ -55,28 +53,27 @@ final class Collector {
         return store.oldEnd > majorAtWords + roots;
     }
 
-    /** See {@link ClockSets#collect}. */
-    void collect(boolean major, Consumer<IntUnaryOperator> roots) {
-        boundary = major ? FIRST_ADDRESS : store.oldEnd;
-        if (major) {
-            unique.clear();
-        }
-        unique.begin(boundary);
+    /** See {@link ClockSets#collect} for the roots. */
+    void collectYoung(Consumer<IntUnaryOperator> roots) {
         roots.accept(set -> {
             enlist(set);
             return set;
         });
         moveWaves();
         roots.accept(this::moved);
+        unique.promoteSurvivors();
         nurseryWords = Math.min(MOST_NURSERY_WORDS, 2 * nurseryWords);
-        unique.end(nurseryWords);
-        if (major) {
-            majorAtWords = Math.max(LEAST_WORDS_FOR_MAJOR, (long) GROWTH_BEFORE_MAJOR * store.oldEnd);
-        }
+    }
+
+    /** There are no young nodes. */
+    void collectOld(Consumer<IntUnaryOperator> roots) {
+        Compactor.compact(store, roots, memory);
+        unique.rebuild();
+        majorAtWords = Math.max(LEAST_WORDS_FOR_MAJOR, (long) GROWTH_BEFORE_MAJOR * store.oldEnd);
     }
 
     private boolean stays(int set) {
-        return set < boundary || set >= LEAF;
+        return set < store.oldEnd || set >= LEAF;
     }
 
     private int moved(int set) {

@@ -33,17 +33,22 @@ public final class HashSlots {
         return read;
     }
 
+    /** The table has room. */
+    static void add(long[] slots, long content) {
+        int mask = slots.length - 1;
+        int slot = hashOf(content) & mask;
+        while (slots[slot] != 0) {
+            slot = slot + 1 & mask;
+        }
+        slots[slot] = content;
+    }
+
     /** Returns a table of twice the length with the same contents, and frees the old one. */
     public static long[] doubled(long[] slots, MemoryAccount memory) {
         long[] larger = memory.newLongs(2L * slots.length);
-        int mask = larger.length - 1;
         for (long content : slots) {
             if (content != 0) {
-                int slot = hashOf(content) & mask;
-                while (larger[slot] != 0) {
-                    slot = slot + 1 & mask;
-                }
-                larger[slot] = content;
+                add(larger, content);
             }
         }
         memory.free(slots);

@@ -10,6 +10,8 @@ import org.reachline.task.MemoryAccount;
  * uses it at a time.
  */
 final class UniqueNodes {
+    private static final int NODES_AT_ONCE = 256;
+
     private final NodeStore store;
     private final MemoryAccount memory;
     private final Prefetch prefetch = new Prefetch();
@@ -19,11 +21,10 @@ final class UniqueNodes {
 
     private int count;
 
-    /** The nodes added so far. They will lie from the address {@code boundary}, below which nothing moves. */
+    /** The nodes added so far. They will follow the old ones. */
     private long[] survivors;
 
     private int survivorWords;
-    private int boundary;
 
     UniqueNodes(NodeStore store, MemoryAccount memory) {
         this.store = store;
@@ -32,24 +33,32 @@ final class UniqueNodes {
         survivors = memory.newLongs(1 << 10);
     }
 
-    void clear() {
+    /** Indexes the old nodes anew, after they have moved. */
+    void rebuild() {
         Arrays.fill(slots, 0);
         count = 0;
-    }
-
-    /** No node that it knows lies at this address or above. */
-    void begin(int firstMovingAddress) {
-        boundary = firstMovingAddress;
-        survivorWords = 0;
-    }
-
-    /** Puts the survivors in place of all nodes from the boundary on, and keeps room for at most this many words. */
-    void end(int spareWords) {
-        System.arraycopy(survivors, 0, store.words, boundary, survivorWords);
-        store.oldEnd = boundary + survivorWords;
-        if (survivors.length > 2L * spareWords) {
-            survivors = memory.resize(survivors, spareWords);
+        int[] hashes = new int[NODES_AT_ONCE];
+        int[] addresses = new int[NODES_AT_ONCE];
+        for (int address = NodeStore.FIRST_ADDRESS; address < store.oldEnd; ) {
+            int taken = 0;
+            for (; taken < NODES_AT_ONCE && address < store.oldEnd; address = store.limit(address)) {
+                int first = address + HEADER_WORDS;
+                hashes[taken] = (int) NodeStore.hash(store.words, first, store.limit(address) - first);
+                addresses[taken++] = address;
+            }
+            prefetch.use(HashSlots.readHomes(slots, hashes, taken));
+            for (int index = 0; index < taken; index++) {
+                HashSlots.add(slots, HashSlots.content(hashes[index], addresses[index]));
+            }
+            count += taken;
         }
+    }
+
+    /** Puts the survivors in place of the young nodes. */
+    void promoteSurvivors() {
+        System.arraycopy(survivors, 0, store.words, store.oldEnd, survivorWords);
+        store.oldEnd += survivorWords;
+        survivorWords = 0;
     }
 
     /** Fetches what {@link #intern} will read for these hashes. See {@link Prefetch}. */
@@ -57,7 +66,7 @@ final class UniqueNodes {
         int read = HashSlots.readHomes(slots, hashes, length);
         for (int index = 0; index < length; index++) {
             int address = HashSlots.firstValue(slots, hashes[index]);
-            read += store.mark(address < boundary ? address : 0);
+            read += store.mark(address < store.oldEnd ? address : 0);
         }
         prefetch.use(read);
     }
@@ -69,9 +78,9 @@ final class UniqueNodes {
         for (; slots[slot] != 0; slot = slot + 1 & mask) {
             int known = (int) slots[slot];
             if (HashSlots.hashOf(slots[slot]) == hash
-                    && (known < boundary
+                    && (known < store.oldEnd
                             ? NodeStore.has(store.words, known, entries, from, length)
-                            : NodeStore.has(survivors, known - boundary, entries, from, length))) {
+                            : NodeStore.has(survivors, known - store.oldEnd, entries, from, length))) {
                 return known;
             }
         }
@@ -79,7 +88,7 @@ final class UniqueNodes {
         if (needed > survivors.length) {
             survivors = memory.resize(survivors, needed + needed / 2);
         }
-        int address = boundary + survivorWords;
+        int address = store.oldEnd + survivorWords;
         NodeStore.write(survivors, survivorWords, entries, from, length);
         survivors[survivorWords + 1] = size;
         survivorWords = (int) needed;

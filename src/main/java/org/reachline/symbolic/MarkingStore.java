@@ -4,7 +4,6 @@ import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.symbolic.RecordTable.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.reachline.clocks.ClockSets;
@@ -151,20 +150,19 @@ public final class MarkingStore {
     }
 
     /** Collects garbage if there is enough, and tells whether it did. {@code otherRoots} is as for {@link ClockSets#collect}. */
-    public boolean collectIfDue(BiConsumer<Boolean, IntUnaryOperator> otherRoots) {
+    public boolean collectIfDue(ClockSets.Roots otherRoots) {
         if (!sets.wantsCollection() && withYoungSets.size() < MOST_LISTED) {
             return false;
         }
-        boolean major = sets.wantsMajorCollection(size());
-        sets.collect(major, keep -> {
-            if (major) {
+        sets.collect(sets.wantsMajorCollection(size()), (all, keep) -> {
+            if (all) {
                 for (int marking = next(NONE); marking != NONE; marking = next(marking)) {
                     keep(marking, keep);
                 }
             } else {
                 withYoungSets.forEach(marking -> keep(marking, keep));
             }
-            otherRoots.accept(major, keep);
+            otherRoots.update(all, keep);
         });
         withYoungSets.clear();
         return true;

@@ -214,7 +214,7 @@ class ClockSetsTest {
                 }
                 roots.add(plain.diagram(List.copyOf(expected.getFirst()).reversed()));
                 expected.add(expected.getFirst());
-                plain.sets.collect(plain.random.nextBoolean(), keep -> roots.replaceAll(keep::applyAsInt));
+                plain.sets.collect(plain.random.nextBoolean(), (_, keep) -> roots.replaceAll(keep::applyAsInt));
 
                 assertThat(roots.getLast()).isEqualTo(roots.getFirst());
             }

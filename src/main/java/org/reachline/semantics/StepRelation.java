@@ -39,8 +39,11 @@ public final class StepRelation {
         /** Takes the first {@code count} transitions. */
         void step(ClockGuard guard, int[] transitions, int count);
 
-        /** Under concurrent firing: whether steps under this guard, or a narrower one, are of any interest. */
-        boolean wants(ClockGuard guard);
+        /**
+         * Under concurrent firing: whether steps under this guard, or a narrower one, are of any interest. The guard's
+         * first {@code wanted} intervals are none, or the last guard of that size that it was asked about and wanted.
+         */
+        boolean wants(ClockGuard guard, int wanted);
     }
 
     public StepRelation(Net net, Visitor visitor) {
@@ -105,7 +108,7 @@ public final class StepRelation {
                 for (Take take : net.timedTakes(transition)) {
                     guard.push(take.place(), take.earliest(), take.latest());
                 }
-                if (!net.concurrent() || visitor.wants(guard)) {
+                if (!net.concurrent() || visitor.wants(guard, guardSize)) {
                     builder.push(transition);
                     complete();
                     if (net.concurrent()) {
@@ -131,7 +134,7 @@ public final class StepRelation {
 
     private void completeWithin(int place, long low, long high) {
         guard.push(place, low, high);
-        if (!net.concurrent() || visitor.wants(guard)) {
+        if (!net.concurrent() || visitor.wants(guard, guard.size() - 1)) {
             complete();
         }
         guard.truncate(guard.size() - 1);

@@ -1,10 +1,13 @@
 package org.reachline.symbolic;
 
+import static java.util.Objects.requireNonNull;
 import static org.reachline.clocks.Sets.INFINITY;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.Box;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
 import org.reachline.model.Transition.Take;
@@ -37,6 +40,7 @@ final class ClockEffects {
     private final Marking marking;
     private final Instances<Timing> timings;
     private final Instances<Action> actions;
+    private int[] guardsBySize = {};
 
     /** A clock of a move's target. See {@link Action.Effect}. */
     private record Clock(long stop, int source) {}
@@ -85,9 +89,12 @@ final class ClockEffects {
         return internTiming(layout);
     }
 
-    /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
-    Action ofStep(Timing timing, ClockGuard guard, Label.Step step) {
-        beginAction(timing, STEP, guard);
+    /**
+     * The key names only the clocks that the step ends or starts, so its length does not grow with the plant. {@code known}
+     * is as for {@link #ofGuard}.
+     */
+    Action ofStep(Timing timing, ClockGuard guard, int known, Label.Step step) {
+        beginAction(timing, STEP, guard, known);
         for (int index = 0; index < step.timedPlaces().length; index++) {
             int place = step.timedPlaces()[index];
             int tokens = marking.tokens[place];
@@ -97,15 +104,21 @@ final class ClockEffects {
         return internAction(timing);
     }
 
-    /** Returns the action that keeps nothing of the moments in a guard but whether there are any. */
-    Action ofGuard(Timing timing, ClockGuard guard) {
-        beginAction(timing, GUARD, guard);
-        return internAction(timing);
+    /**
+     * Returns the action that keeps nothing of the moments in a guard but whether there are any. The guard begins with the
+     * last one of the size {@code known} that was passed here, unless that is 0.
+     */
+    Action ofGuard(Timing timing, ClockGuard guard, int known) {
+        beginAction(timing, GUARD, guard, known);
+        Action test = internAction(timing);
+        guardsBySize = IntArrays.grow(guardsBySize, guard.size() + 1);
+        guardsBySize[guard.size()] = test.id;
+        return test;
     }
 
     Action ofSwitch(Timing timing, Label.Reconfiguration change) {
         Net target = keys.nets().get(change.target());
-        beginAction(timing, SWITCH, null);
+        beginAction(timing, SWITCH, null, 0);
         for (int place : keys.order().places(change.target())) {
             int source = change.sources()[place];
             if (target.stop(place) > 0 && (source < 0 ? change.declared()[place] : marking.tokens[source]) > 0) {
@@ -118,12 +131,13 @@ final class ClockEffects {
         return internAction(timing);
     }
 
-    private void beginAction(Timing timing, int kind, @Nullable ClockGuard guard) {
+    /** The key names the first {@code known} windows by the action of their guard, and lists the others. */
+    private void beginAction(Timing timing, int kind, @Nullable ClockGuard guard, int known) {
         actions.beginKey();
-        actions.write(timing.id);
+        actions.write(known == 0 ? timing.id : -guardsBySize[known]);
         actions.write(kind);
-        actions.write(guard == null ? 0 : guard.size());
-        for (int index = 0; guard != null && index < guard.size(); index++) {
+        actions.write(guard == null ? 0 : guard.size() - known);
+        for (int index = known; guard != null && index < guard.size(); index++) {
             addWindow(actions, timing.layout, guard.place(index), guard.low(index), guard.high(index));
         }
     }
@@ -168,7 +182,8 @@ final class ClockEffects {
                 clocks.stream().mapToLong(Clock::stop).toArray(),
                 clocks.stream().mapToInt(Clock::source).toArray(),
                 kind == SWITCH);
-        return new Action(actions.nextId(), sets, layouts, timing, timing.boxOf(guard), effect);
+        Box within = actions.keyWord(0) < 0 ? requireNonNull(action(-actions.keyWord(0)).guard) : timing.everything();
+        return new Action(actions.nextId(), sets, layouts, timing, timing.narrow(within, guard), effect);
     }
 
     /** Each edit is the index of a clock and whether that one ends, and then the stop of one that starts there, or 0. */

@@ -113,8 +113,11 @@ final class MoveCompiler implements StepRelation.Visitor {
     }
 
     @Override
-    public boolean wants(ClockGuard guard) {
-        Action test = effects.ofGuard(requireNonNull(timing), guard);
+    public boolean wants(ClockGuard guard, int wanted) {
+        if (wanted == guard.size()) {
+            return true;
+        }
+        Action test = effects.ofGuard(requireNonNull(timing), guard, wanted);
         return test.guard != null && sets.meets(moments, test.restriction);
     }
 
@@ -130,7 +133,8 @@ final class MoveCompiler implements StepRelation.Visitor {
         if (step == null) {
             step = labels.add(Label.Step.of(labels.nextId(), keys, configuration, Arrays.copyOf(transitions, count)));
         }
-        add(effects.ofStep(requireNonNull(timing), guard, (Label.Step) step), step);
+        int known = nets.get(configuration).concurrent() ? guard.size() : 0;
+        add(effects.ofStep(requireNonNull(timing), guard, known, (Label.Step) step), step);
     }
 
     private void add(Action action, Label label) {

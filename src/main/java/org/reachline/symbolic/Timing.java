@@ -89,7 +89,7 @@ final class Timing {
     }
 
     private void add(Starter starter) {
-        Box box = boxOf(starter.windows());
+        Box box = narrow(everything(), starter.windows());
         if (box == null) {
             return;
         }
@@ -114,10 +114,14 @@ final class Timing {
         return box.sides().stream().anyMatch(side -> side.high() != INFINITY);
     }
 
-    /** Returns the moments that lie in some windows, or null if there can be none. */
+    Box everything() {
+        return Box.all(levelAt.length);
+    }
+
+    /** Returns the moments of a box that lie in some windows, or null if there can be none. */
     @Nullable
-    Box boxOf(List<Window> windows) {
-        Box box = Box.all(levelAt.length);
+    Box narrow(Box within, List<Window> windows) {
+        Box box = within;
         for (Window window : windows) {
             if (positionOf[window.level()] >= 0) {
                 box = box.meet(positionOf[window.level()], window.interval());

@@ -26,41 +26,6 @@ class TimedPlantsTest {
     private static final CheckOptions EXPLORE =
             new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
 
-    private static final String PRESS = """
-            module Operator(lo, hi, soon, late) {
-              output event left = first
-              output event right = second
-              place placing = 1, reaching
-              transition first : placing[lo, hi] -> reaching
-              transition second : reaching[soon, late] -> placing
-            }
-            module TwoHand(within, beyond) {
-              input event left, right
-              output event go = together
-              place idle = 1, one
-              transition begin : idle -> one on left
-              transition together : one[0, within] -> idle on right
-              transition late : one[beyond, inf] -> idle on right
-            }
-            module Press(lo, hi, cool, coldest) {
-              input event go
-              place open = 1, stroking, brake = 1, serviced
-              transition stroke : open + brake[cool, inf] -> stroking on go
-              transition top : stroking[lo, hi] -> open + brake
-              transition service : open[1, inf] + brake[cool, coldest] -> serviced
-              transition restart : serviced[2, 3] -> open + brake
-            }
-            configuration Line {
-              instance operator : Operator(%d, %d, %d, %d)
-              instance hands : TwoHand(%d, %d)
-              instance press : Press(%d, %d, %d, %d)
-              connect operator.left -> hands.left
-              connect operator.right -> hands.right
-              connect hands.go -> press.go
-              invariant hands_off : not (press.stroking and operator.reaching)
-            }
-            """;
-
     /** Its bounds lie on both sides of the largest value that fits into a reference to a set. */
     private static final String OVEN = """
             module Oven {
@@ -113,7 +78,39 @@ class TimedPlantsTest {
         int reach = random.nextInt(2, 5);
         int stroke = random.nextInt(50, 110);
         int cool = pause + random.nextInt(-2, 4);
-        return PRESS.formatted(
-                pause, pause + 2, reach, reach + 2, reach, reach + 1, stroke, stroke + 1, cool, cool + 3);
+        return """
+            module Operator(lo, hi, soon, late) {
+              output event left = first
+              output event right = second
+              place placing = 1, reaching
+              transition first : placing[lo, hi] -> reaching
+              transition second : reaching[soon, late] -> placing
+            }
+            module TwoHand(within, beyond) {
+              input event left, right
+              output event go = together
+              place idle = 1, one
+              transition begin : idle -> one on left
+              transition together : one[0, within] -> idle on right
+              transition late : one[beyond, inf] -> idle on right
+            }
+            module Press(lo, hi, cool, coldest) {
+              input event go
+              place open = 1, stroking, brake = 1, serviced
+              transition stroke : open + brake[cool, inf] -> stroking on go
+              transition top : stroking[lo, hi] -> open + brake
+              transition service : open[1, inf] + brake[cool, coldest] -> serviced
+              transition restart : serviced[2, 3] -> open + brake
+            }
+            configuration Line {
+              instance operator : Operator(%d, %d, %d, %d)
+              instance hands : TwoHand(%d, %d)
+              instance press : Press(%d, %d, %d, %d)
+              connect operator.left -> hands.left
+              connect operator.right -> hands.right
+              connect hands.go -> press.go
+              invariant hands_off : not (press.stroking and operator.reaching)
+            }
+            """.formatted(pause, pause + 2, reach, reach + 2, reach, reach + 1, stroke, stroke + 1, cool, cool + 3);
     }
 }

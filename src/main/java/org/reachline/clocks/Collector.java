@@ -23,7 +23,7 @@ final class Collector {
     private static final int FIRST_NURSERY_WORDS = 1 << 12;
     private static final int MOST_NURSERY_WORDS = 1 << 19;
     private static final int LEAST_WORDS_FOR_MAJOR = 1 << 20;
-    private static final int GROWTH_BEFORE_MAJOR = Integer.getInteger("growth", 3);
+    private static final int GROWTH_BEFORE_MAJOR = 3;
     private static final int MOST_WAITING_NODES = 1 << 10;
 
     private final NodeStore store;

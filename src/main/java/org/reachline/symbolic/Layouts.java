@@ -22,7 +22,7 @@ public final class Layouts {
     private final Long2ObjectOpenHashMap<Conversion> conversions = new Long2ObjectOpenHashMap<>();
 
     /** The way from one layout into {@code joined}, which can also hold the sets of another. */
-    public record Conversion(Layout joined, Projection[] passes) {}
+    record Conversion(int joined, Projection[] passes) {}
 
     /** A level on its way into another layout: where its values come from, and its stop, or 0 if it is to go. */
     private record Level(int source, long stop) {}
@@ -66,21 +66,21 @@ public final class Layouts {
 
     /**
      * Returns the way from a layout into the coarsest that can hold both its sets and those of another layout of the
-     * same marking. The levels of that one are in the order of their first clocks.
+     * same marking. The levels of that one are in the order of their first clocks. Layouts are named by their ids.
      */
-    public Conversion join(Layout from, Layout other) {
-        long pair = (long) from.id << Integer.SIZE | other.id;
+    Conversion join(int from, int other) {
+        long pair = (long) from << Integer.SIZE | other;
         Conversion known = conversions.get(pair);
         if (known == null) {
             memory.take(Instances.BYTES_EACH);
-            Layout joined = refinement(from, other);
-            known = new Conversion(joined, passes(from, joined));
+            Layout joined = refinement(get(from), get(other));
+            known = new Conversion(joined.id, passes(get(from), joined));
             conversions.put(pair, known);
         }
         return known;
     }
 
-    public int convert(int set, Conversion conversion) {
+    int convert(int set, Conversion conversion) {
         int converted = set;
         for (Projection pass : conversion.passes()) {
             converted = sets.project(converted, pass);

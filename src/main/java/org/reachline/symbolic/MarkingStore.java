@@ -107,18 +107,22 @@ public final class MarkingStore {
 
     /** Adds to a marking's pending set. */
     public void offer(int marking, Layout layout, int set) {
-        int fitted = fit(marking, layout, set);
-        put(marking, PENDING, sets.union(pending(marking), fitted));
+        offer(marking, layout.id, set);
     }
 
     /** Adds one of some successors to the pending set of its marking. */
     public void offer(int marking, Successors successors, int index) {
-        offer(marking, layouts.get(successors.layout(index)), successors.set(index));
+        offer(marking, successors.layout(index), successors.set(index));
+    }
+
+    private void offer(int marking, int layout, int set) {
+        int fitted = fit(marking, layout, set);
+        put(marking, PENDING, sets.union(pending(marking), fitted));
     }
 
     /** Adds to a marking's visited set, and returns how many states that gains. */
     public long restore(int marking, Layout layout, int set) {
-        return sets.size(addVisited(marking, fit(marking, layout, set)));
+        return sets.size(addVisited(marking, fit(marking, layout.id, set)));
     }
 
     /** Moves a marking's pending set into its visited set, and returns the part that was new. */
@@ -184,17 +188,17 @@ public final class MarkingStore {
     }
 
     /** Returns a set in the marking's layout, which is refined first if it must be. */
-    private int fit(int marking, Layout layout, int set) {
+    private int fit(int marking, int layout, int set) {
         int own = layoutId(marking);
-        if (own == layout.id) {
+        if (own == layout) {
             return set;
         }
-        Layouts.Conversion theirs = layouts.join(layout, own == NONE ? layout : layouts.get(own));
-        if (theirs.joined().id != own) {
-            markings.set(marking, LAYOUT, (markings.get(marking, LAYOUT) & LISTED) | theirs.joined().id);
+        Layouts.Conversion theirs = layouts.join(layout, own == NONE ? layout : own);
+        if (theirs.joined() != own) {
+            markings.set(marking, LAYOUT, (markings.get(marking, LAYOUT) & LISTED) | theirs.joined());
             markings.set(marking, MOVES, NONE);
             if (own != NONE) {
-                Layouts.Conversion ours = layouts.join(layouts.get(own), theirs.joined());
+                Layouts.Conversion ours = layouts.join(own, theirs.joined());
                 put(marking, VISITED, layouts.convert(visited(marking), ours));
                 put(marking, PENDING, layouts.convert(pending(marking), ours));
             }

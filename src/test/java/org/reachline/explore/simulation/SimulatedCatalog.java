@@ -81,8 +81,11 @@ final class SimulatedCatalog {
                 .manifest();
         Map<String, List<String>> files = new HashMap<>();
         files.put(manifest, pointer.get("holders").findValuesAsText("name"));
-        for (JsonNode file : Cbor.read(Zstd.decompress(everWritten.get(manifest)), JsonNode.class)
-                .get("files")) {
+        JsonNode content = Cbor.read(Zstd.decompress(everWritten.get(manifest)), JsonNode.class);
+        if (content.get("states").asLong() > 0 && content.get("files").isEmpty()) {
+            world.breaches.add("a checkpoint was committed without the states that it counts");
+        }
+        for (JsonNode file : content.get("files")) {
             files.put(file.get("name").asText(), file.get("holders").findValuesAsText("name"));
         }
         files.keySet().forEach(this::requireDurable);

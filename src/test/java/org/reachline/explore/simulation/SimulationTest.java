@@ -73,8 +73,9 @@ class SimulationTest {
         };
         // Only lines have so many markings that no shard is too large by itself.
         long bytesPerState = seed % 5 == 4
-                ? (2 + seed / 5 % 3)
+                ? (3 + seed / 5 % 5)
                         * SimulatedNode.MEMORY_BYTES
+                        / 2
                         / PlainExplorer.explore(task).work().exploredStates()
                 : 0;
         Simulation simulation =

@@ -17,7 +17,7 @@ public final class MemoryPool {
     private static final long SPARE_HEAP_BYTES = 256 << 20;
 
     /** The spare heap and the young part. */
-    private static final long OVERHEAD_BYTES = 2 * SPARE_HEAP_BYTES;
+    private static final long OVERHEAD_BYTES = 384 << 20;
 
     private final long limitBytes;
     private final Heap heap;
@@ -36,7 +36,8 @@ public final class MemoryPool {
         this.limitBytes = limitBytes;
         this.heap = heap;
         heapLimitBytes = roomIn(heap.largestBytes());
-        processLimitBytes = Math.max(heap.largestBytes(), LongMath.saturatedAdd(limitBytes, OVERHEAD_BYTES));
+        processLimitBytes =
+                Math.max((long) (OLD_SHARE * heap.largestBytes()), LongMath.saturatedAdd(limitBytes, OVERHEAD_BYTES));
     }
 
     public static MemoryPool ofProcess(long limitBytes) {

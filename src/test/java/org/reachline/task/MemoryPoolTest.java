@@ -44,7 +44,7 @@ class MemoryPoolTest {
 
     @Test
     void garbageIsGivenBackOnlyWhenTablesOffTheHeapNeedItsRoom() {
-        heap.garbageBytes = 2000 * MIB;
+        heap.garbageBytes = 1800 * MIB;
         pool.reserveOffHeap(800 * MIB);
         assertThat(heap.garbageBytes).isPositive();
         pool.reserveOffHeap(800 * MIB);
@@ -54,7 +54,7 @@ class MemoryPoolTest {
     @Test
     void whatElseLivesOnTheHeapLeavesLessForTablesOffIt() {
         heap.liveBytes = 2000 * MIB;
-        assertThatThrownBy(() -> pool.reserveOffHeap(1200 * MIB)).hasMessageContaining("3000 MiB are in use");
+        assertThatThrownBy(() -> pool.reserveOffHeap(1200 * MIB)).hasMessageContaining("2784 MiB are in use");
         assertThat(pool.usedBytes()).isZero();
     }
 

@@ -21,6 +21,7 @@ import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes a group of workers from one checkpoint to the counts. Used by the coordinator's thread.
@@ -290,6 +291,8 @@ final class SearchController {
                             _ -> poller.settle(_ -> {
                                 savedNanos = session.nanoTime();
                                 savingNanos = savedNanos - heldNanos;
+                                LoggerFactory.getLogger(SearchController.class)
+                                        .debug("held {} ms for a checkpoint", savingNanos / 1_000_000);
                                 if (handingOver) {
                                     handOver();
                                 } else {

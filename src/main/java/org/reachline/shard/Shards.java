@@ -38,19 +38,16 @@ public interface Shards extends AutoCloseable {
      */
     boolean expand();
 
-    /** Whether the order of expansion matters so much that all owners should keep in step. */
-    default boolean prefersRounds() {
-        return false;
-    }
-
     /**
-     * From now on expands only what is pending or is absorbed, and its successors in the same shard. Markings that were
+     * Until the next {@link #assign}, expands only what is pending or is absorbed, and its successors in the same shard. Markings that were
      * never expanded wait for a round that admits them.
      */
     default void beginRound(boolean admit) {}
 
-    /** Goes back to expanding whatever is pending. */
-    default void endRounds() {}
+    /** Returns the work since the round began. */
+    default RoundWork roundWork() {
+        return RoundWork.NONE;
+    }
 
     /** Does some of the work that must precede a cut, other than sending, and returns false if there was none. */
     default boolean settle() {

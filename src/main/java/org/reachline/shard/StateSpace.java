@@ -51,6 +51,11 @@ public interface StateSpace {
      */
     byte[] divideCoarsely(List<Sample> samples, int owners);
 
+    /** Whether the order of expansion matters so much that all owners should keep in step. */
+    default boolean needsRounds() {
+        return false;
+    }
+
     /** Returns how many owners this many pending markings can keep busy. */
     int usefulOwners(long pendingMarkings);
 }

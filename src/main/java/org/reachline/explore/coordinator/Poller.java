@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Round;
 import org.reachline.explore.message.Status;
 
 /**
@@ -47,10 +46,6 @@ final class Poller {
     }
 
     void poll(Order.Phase wanted, Consumer<Status> then) {
-        poll(wanted, Round.NONE, then);
-    }
-
-    void poll(Order.Phase wanted, Round round, Consumer<Status> then) {
         if (phase != wanted) {
             phase = wanted;
             phaseNanos = session.nanoTime();
@@ -59,7 +54,7 @@ final class Poller {
         long mostInFlight =
                 credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
-        waves.send(roster.ready(), new Order.Poll(wanted, congested ? 0 : credit, round), status -> {
+        waves.send(roster.ready(), new Order.Poll(wanted, congested ? 0 : credit), status -> {
             requireDelivery(status);
             ledger.recordWhole(status);
             listener.accept(status);

@@ -14,7 +14,6 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Patience;
-import org.reachline.explore.message.Round;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.shard.ShardMap;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes a group of workers from one checkpoint to the counts. Used by the coordinator's thread.
  *
- * <p>The workers search with no barrier, or in {@link Rounds}. They are brought to a consistent cut only to see whether the search is over, to
+ * <p>The workers search with no barrier. They are brought to a consistent cut only to see whether the search is over, to
  * save a checkpoint, or to move shards.
  */
 final class SearchController {
@@ -52,7 +51,6 @@ final class SearchController {
     private final Parts parts;
     private final Poller poller;
     private final Balancer balancer;
-    private final Rounds rounds = new Rounds();
     private final long startNanos;
     private Progress.Phase phase = Progress.Phase.PREPARING;
     private long savedNanos;
@@ -129,8 +127,7 @@ final class SearchController {
     private void search() {
         phase = Progress.Phase.SEARCHING;
         boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
-        poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, paused ? Round.NONE : rounds.next(), status -> {
-            rounds.observe(status, paused ? 0 : balancer.current().owners().size());
+        poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, status -> {
             if (options.failFast() && !parts.ledger().faults().isEmpty()) {
                 parts.finish().accept(false);
             } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
@@ -200,15 +197,7 @@ final class SearchController {
         if (!wanted.isEmpty() && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
             survey(wanted);
         } else {
-            continueSearch();
-        }
-    }
-
-    private void continueSearch() {
-        if (rounds.next().equals(Round.NONE)) {
             poller.afterPause(this::search);
-        } else {
-            search();
         }
     }
 
@@ -296,7 +285,7 @@ final class SearchController {
                                 if (handingOver) {
                                     handOver();
                                 } else {
-                                    poller.poll(Order.Phase.EXPAND, rounds.next(), _ -> continueSearch());
+                                    poller.poll(Order.Phase.EXPAND, _ -> poller.afterPause(this::search));
                                 }
                             }));
         });

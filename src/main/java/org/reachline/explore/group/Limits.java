@@ -10,5 +10,5 @@ package org.reachline.explore.group;
  * @param swappingNanos for how long any search may move states between files and memory
  */
 public record Limits(long creditBytes, int mostDirectOwners, long aloneNanos, long surveyNanos, long swappingNanos) {
-    public static final Limits DEFAULT = new Limits(8 << 20, 48, 150 * 1_000_000, 1000 * 1_000_000, 20_000_000_000L);
+    public static final Limits DEFAULT = new Limits(8 << 20, 64, 150_000_000, 1_000_000_000, 20_000_000_000L);
 }

@@ -5,12 +5,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 /**
  * States on their way to the owner with an index.
  *
- * @param round the number of the {@link Round} in which it was sent
  * @param plainLength the length of the content before it was compressed, or 0 if it was not
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record Batch(int owner, int round, int plainLength, byte[] content) {
-    public Batch inRound(int number) {
-        return new Batch(owner, number, plainLength, content);
-    }
-}
+public record Batch(int owner, int plainLength, byte[] content) {}

@@ -29,7 +29,7 @@ public sealed interface Order {
      *
      * @param creditBytes how much the worker may send until the next poll
      */
-    record Poll(Phase phase, long creditBytes, Round round) implements Order {}
+    record Poll(Phase phase, long creditBytes) implements Order {}
 
     /** Notes a sample of this many edges. */
     record Survey(int sampleSize) implements Order {}

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
  * @param sentBytes the size of the batches that they have sent since their last reports; no batch is empty
  * @param receivedBytes the size of those that they have taken in since then
  * @param unsettled how many of them have states to send, or files to read or write
- * @param preferringRounds how many of them own shards and would rather work in rounds
  * @param states the visited states of each configuration; empty if none of them has tables
  * @param busyNanos for how long they worked since then
  * @param networkBytes what they put on the network since then
@@ -19,14 +18,13 @@ public record Status(
         long sentBytes,
         long receivedBytes,
         int unsettled,
-        int preferringRounds,
         long pendingMarkings,
         long[] states,
         long memoryBytes,
         long busyNanos,
         long networkBytes,
         List<Note> notes) {
-    public static final Status NONE = new Status(0, 0, 0, 0, 0, new long[0], 0, 0, 0, List.of());
+    public static final Status NONE = new Status(0, 0, 0, 0, new long[0], 0, 0, 0, List.of());
 
     public Status plus(Status other) {
         long[] allStates = Arrays.copyOf(states, Math.max(states.length, other.states.length));
@@ -37,7 +35,6 @@ public record Status(
                 sentBytes + other.sentBytes,
                 receivedBytes + other.receivedBytes,
                 unsettled + other.unsettled,
-                preferringRounds + other.preferringRounds,
                 pendingMarkings + other.pendingMarkings,
                 allStates,
                 memoryBytes + other.memoryBytes,

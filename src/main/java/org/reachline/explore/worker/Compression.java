@@ -11,13 +11,13 @@ final class Compression {
     private Compression() {}
 
     static Batch plain(int owner, byte[] states) {
-        return new Batch(owner, 0, 0, states);
+        return new Batch(owner, 0, states);
     }
 
     static Batch compressed(int owner, byte[] states) {
         return states.length < LEAST_BYTES
                 ? plain(owner, states)
-                : new Batch(owner, 0, states.length, Zstd.compress(states, LEVEL));
+                : new Batch(owner, states.length, Zstd.compress(states, LEVEL));
     }
 
     static byte[] statesOf(Batch batch) {

@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Message;
+import org.reachline.explore.message.RoundEnd;
 import org.reachline.explore.message.Seat;
 import org.reachline.shard.Shards;
 
@@ -22,9 +25,9 @@ import org.reachline.shard.Shards;
  * more links the last one used, and a large group routes them over a grid, so that a worker has about 2√N links.
  */
 final class Exchange {
-    private static final long NANOS_PER_THREAD = 50 * 1000;
-    private static final long NANOS_PER_PROCESS = 400 * 1000;
-    private static final long NANOS_PER_MACHINE = 700 * 1000;
+    private static final long NANOS_PER_THREAD = 50_000;
+    private static final long NANOS_PER_PROCESS = 400_000;
+    private static final long NANOS_PER_MACHINE = 700_000;
 
     /** A worker that has other work loses more by sending, and its sets grow while they wait. */
     private static final int BUSY_FACTOR = 3;
@@ -37,13 +40,16 @@ final class Exchange {
     private final int self;
     private final int gridColumns;
     private final BiConsumer<Seat, Message> network;
-    private final Deque<Batch> arrived = new ArrayDeque<>();
+    private final Deque<Arrival> arrived = new ArrayDeque<>();
     private final Map<Integer, List<Batch>> byNextHop = new TreeMap<>();
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
     private long lastBurstNanos;
     private long burstCostNanos;
+
+    /** A batch, and the round at whose end it was sent, or 0. */
+    private record Arrival(Batch batch, int round) {}
 
     /** {@code self} is this worker's index among the owners, or -1. */
     Exchange(Session session, int epoch, List<Seat> owners, int self, BiConsumer<Seat, Message> network) {
@@ -91,7 +97,7 @@ final class Exchange {
     void accept(Message.Bundle bundle) {
         for (Batch batch : bundle.batches()) {
             if (batch.owner() == self) {
-                arrived.add(batch);
+                arrived.add(new Arrival(batch, bundle.roundEnd() == null ? 0 : bundle.roundEnd().round()));
             } else {
                 route(batch);
             }
@@ -100,10 +106,11 @@ final class Exchange {
 
     /** Gives the shards one waiting batch that was sent in a round or before it, and returns false if there is none. */
     boolean deliver(Shards shards, int lastRound) {
-        for (Iterator<Batch> batches = arrived.iterator(); batches.hasNext(); ) {
-            Batch batch = batches.next();
-            if (batch.round() <= lastRound) {
-                batches.remove();
+        for (Iterator<Arrival> arrivals = arrived.iterator(); arrivals.hasNext(); ) {
+            Arrival arrival = arrivals.next();
+            if (arrival.round() <= lastRound) {
+                arrivals.remove();
+                Batch batch = arrival.batch();
                 shards.absorb(Compression.statesOf(batch));
                 receivedBytes += batch.content().length;
                 return true;
@@ -113,7 +120,7 @@ final class Exchange {
     }
 
     /** Sends a burst if one is due, and returns the nanoseconds until the next is. */
-    long sendIfDue(Shards shards, boolean busy, boolean urgent, int round) {
+    long sendIfDue(Shards shards, boolean busy, boolean urgent) {
         boolean own = hasCredit() && shards.hasOutgoing();
         if (!own && byNextHop.isEmpty()) {
             return Long.MAX_VALUE;
@@ -122,23 +129,43 @@ final class Exchange {
         if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
             return waitNanos;
         }
-        if (own) {
-            shards.drain((owner, states) -> originate(owner, states, round));
-        }
-        burstCostNanos = 0;
-        byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches));
-        byNextHop.clear();
-        lastBurstNanos = session.nanoTime();
+        sendBurst(shards, null);
         return 0;
     }
 
-    private void originate(int owner, byte[] states, int round) {
+    /** Returns the owners that this one sends to directly, and hears from. */
+    int[] neighbours() {
+        return IntStream.range(0, self < 0 ? 0 : owners.size())
+                .filter(other -> other != self
+                        && (other / gridColumns == self / gridColumns || other % gridColumns == self % gridColumns))
+                .toArray();
+    }
+
+    /** Sends what there is credit for, and tells every neighbour that a round has ended. */
+    void endRound(Shards shards, RoundEnd end) {
+        for (int neighbour : neighbours()) {
+            byNextHop.computeIfAbsent(neighbour, _ -> new ArrayList<>());
+        }
+        sendBurst(shards, end);
+    }
+
+    private void sendBurst(Shards shards, @Nullable RoundEnd end) {
+        if (hasCredit()) {
+            shards.drain(this::originate);
+        }
+        burstCostNanos = 0;
+        byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches, end));
+        byNextHop.clear();
+        lastBurstNanos = session.nanoTime();
+    }
+
+    private void originate(int owner, byte[] states) {
         Batch batch = session.sharesMachine(owners.get(owner))
                 ? Compression.plain(owner, states)
                 : Compression.compressed(owner, states);
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
-        route(batch.inRound(round));
+        route(batch);
     }
 
     private void route(Batch batch) {
@@ -159,18 +186,20 @@ final class Exchange {
         return corner == self ? to : corner;
     }
 
-    private void send(Seat hop, List<Batch> batches) {
+    private void send(Seat hop, List<Batch> batches, @Nullable RoundEnd roundEnd) {
         burstCostNanos += session.isLocal(hop)
                 ? NANOS_PER_THREAD
                 : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
         long bytes = 0;
-        for (int from = 0, end = 1; end <= batches.size(); end++) {
+        int from = 0;
+        for (int end = 1; end < batches.size(); end++) {
             bytes += batches.get(end - 1).content().length;
-            if (bytes >= FULL_BUNDLE_BYTES || end == batches.size()) {
-                network.accept(hop, new Message.Bundle(epoch, batches.subList(from, end)));
+            if (bytes >= FULL_BUNDLE_BYTES) {
+                network.accept(hop, new Message.Bundle(epoch, batches.subList(from, end), null));
                 from = end;
                 bytes = 0;
             }
         }
+        network.accept(hop, new Message.Bundle(epoch, batches.subList(from, batches.size()), roundEnd));
     }
 }

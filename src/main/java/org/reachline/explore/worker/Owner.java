@@ -1,7 +1,5 @@
 package org.reachline.explore.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +13,6 @@ import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Round;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.graph.OutgrownException;
@@ -30,17 +27,18 @@ final class Owner implements AutoCloseable {
     private final BiConsumer<Seat, Message> network;
     private final Shards shards;
     private final FileSeries log;
-    private final CurrentRound round;
     private final List<Note> notes = new ArrayList<>();
 
     /** Bundles of an epoch that this worker has not yet been told of. */
     private final List<Message.Bundle> early = new ArrayList<>();
 
+    private Rounds rounds;
     private @Nullable Exchange exchange;
     private @Nullable CheckpointReader reader;
     private @Nullable CheckpointWriter writer;
     private Order.Phase phase = Order.Phase.HOLD;
     private boolean owning;
+    private boolean keepsInStep;
     private boolean counted;
     private boolean outgrown;
     private long unreportedNanos;
@@ -52,7 +50,7 @@ final class Owner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         shards = Tables.open(session, seat, join);
-        round = new CurrentRound(session, shards);
+        rounds = new Rounds(shards, -1, new int[0]);
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
@@ -73,7 +71,6 @@ final class Owner implements AutoCloseable {
             case Order.Poll poll -> {
                 phase = poll.phase();
                 exchange.grant(poll.creditBytes());
-                round.begin(poll.round());
             }
             case Order.Survey survey -> {
                 notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), unsurveyedNanos));
@@ -88,7 +85,10 @@ final class Owner implements AutoCloseable {
     void accept(Message.Bundle bundle) {
         if (exchange != null && exchange.epoch() == bundle.epoch()) {
             exchange.accept(bundle);
-        } else {
+            if (bundle.roundEnd() != null) {
+                rounds.accept(bundle.roundEnd());
+            }
+        } else if (exchange == null || bundle.epoch() > exchange.epoch()) {
             early.add(bundle);
         }
     }
@@ -100,21 +100,30 @@ final class Owner implements AutoCloseable {
         }
         long startNanos = session.nanoTime();
         boolean busy = work(exchange);
-        round.worked(busy);
-        long restNanos = round.expanding() && !shards.outgoingIsLarge()
-                ? 0
-                : exchange.sendIfDue(shards, busy, phase == Order.Phase.HOLD || round.exists(), round.number());
+        long restNanos = inRounds() && !shards.outgoingIsLarge()
+                ? keepInStep(exchange, busy)
+                : exchange.sendIfDue(shards, busy, phase == Order.Phase.HOLD);
         if (busy || restNanos == 0) {
             long spentNanos = session.nanoTime() - startNanos;
             unreportedNanos += spentNanos;
-            unsurveyedNanos += phase == Order.Phase.EXPAND ? spentNanos : 0;
+            unsurveyedNanos += phase == Order.Phase.HOLD ? 0 : spentNanos;
         }
         return busy ? 0 : restNanos;
     }
 
-    /** Whether the worker's answer must wait until it has done more. */
-    boolean inMidRound() {
-        return round.expanding();
+    private boolean inRounds() {
+        return keepsInStep && phase == Order.Phase.EXPAND;
+    }
+
+    /** Ends or begins a round if that is due, and returns the nanoseconds until something may be. */
+    private long keepInStep(Exchange batches, boolean busy) {
+        if (rounds.waiting()) {
+            return Math.min(rounds.beginIfDue(session.nanoTime()), batches.sendIfDue(shards, busy, false));
+        }
+        if (!busy) {
+            batches.endRound(shards, rounds.end(session.nanoTime()));
+        }
+        return 0;
     }
 
     /** What has arrived comes first: it frees the network, and makes the pending sets larger. */
@@ -126,7 +135,7 @@ final class Owner implements AutoCloseable {
             return false;
         }
         shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(0, batch)));
-        if (batches.deliver(shards, round.lastDeliverable())) {
+        if (batches.deliver(shards, inRounds() ? rounds.lastDeliverable() : Integer.MAX_VALUE)) {
             return true;
         }
         if (shards.outgoingIsLarge()) {
@@ -137,7 +146,7 @@ final class Owner implements AutoCloseable {
         }
         return switch (phase) {
             case HOLD -> shards.settle();
-            case EXPAND -> !outgrown && round.mayExpand() && expand();
+            case EXPAND -> !outgrown && (!keepsInStep || rounds.mayExpand()) && expand();
             case COUNT -> !counted && owning && count();
         };
     }
@@ -171,7 +180,6 @@ final class Owner implements AutoCloseable {
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),
                 unsettled ? 1 : 0,
-                owning && shards.prefersRounds() ? 1 : 0,
                 // The search must not seem to be over before it has started again.
                 shards.pendingMarkings() + (outgrown ? 1 : 0),
                 shards.states(),
@@ -192,12 +200,14 @@ final class Owner implements AutoCloseable {
         int self = order.owners().indexOf(seat);
         if (self >= 0 || exchange != null) {
             owning = self >= 0;
+            keepsInStep = owning && order.owners().size() > 1 && session.space().needsRounds();
             phase = Order.Phase.HOLD;
-            round.begin(Round.NONE);
             exchange = new Exchange(session, order.epoch(), order.owners(), self, network);
+            rounds = new Rounds(shards, self, exchange.neighbours());
             shards.assign(order.map(), self);
-            early.forEach(requireNonNull(exchange)::accept);
+            List<Message.Bundle> waiting = List.copyOf(early);
             early.clear();
+            waiting.forEach(this::accept);
         }
     }
 

@@ -23,14 +23,12 @@ public final class Worker extends Actor {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long MAX_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int BRANCHES = 20;
-    private static final int NO_WAVE = -1;
 
     private final Session session;
     private final Seat seat;
     private final Relay relay;
     private @Nullable Owner owner;
     private boolean retired;
-    private int unansweredWave = NO_WAVE;
     private long networkBytes;
     private long heardNanos;
 
@@ -71,14 +69,12 @@ public final class Worker extends Actor {
         if (wave.order() instanceof Order.Join join && owner == null) {
             owner = new Owner(session, this, seat, join, this::send);
         }
+        Status status = Status.NONE;
         if (owner != null) {
             owner.obey(wave.order());
+            status = owner.status(networkBytes);
+            networkBytes = 0;
         }
-        if (!leaving && owner != null && owner.inMidRound()) {
-            unansweredWave = wave.number();
-            return;
-        }
-        Status status = status();
         if (leaving) {
             retired = true;
             dropOwner();
@@ -86,26 +82,12 @@ public final class Worker extends Actor {
         relay.add(wave.number(), status);
     }
 
-    private Status status() {
-        Status status = owner == null ? Status.NONE : owner.status(networkBytes);
-        networkBytes = 0;
-        return status;
-    }
-
     @Override
     protected long advance() {
         if (!session.isLocal(session.coordinator()) && session.nanoTime() - heardNanos > SILENCE_NANOS) {
             leave();
         }
-        if (owner == null) {
-            return MAX_REST_NANOS;
-        }
-        long restNanos = Math.min(MAX_REST_NANOS, owner.advance());
-        if (unansweredWave != NO_WAVE && !owner.inMidRound()) {
-            relay.add(unansweredWave, status());
-            unansweredWave = NO_WAVE;
-        }
-        return restNanos;
+        return owner == null ? MAX_REST_NANOS : Math.min(MAX_REST_NANOS, owner.advance());
     }
 
     private void send(Seat to, Message message) {

@@ -18,6 +18,7 @@ import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
 import org.reachline.shard.MarkingList;
 import org.reachline.shard.Portions;
+import org.reachline.shard.RoundWork;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
@@ -165,18 +166,13 @@ final class ClockSetShards implements Shards {
     }
 
     @Override
-    public boolean prefersRounds() {
-        return frontier.gainsByRounds();
+    public RoundWork roundWork() {
+        return frontier.roundWork();
     }
 
     @Override
     public void beginRound(boolean admit) {
         frontier.beginRound(admit);
-    }
-
-    @Override
-    public void endRounds() {
-        frontier.endRounds();
     }
 
     private long visitSome() {

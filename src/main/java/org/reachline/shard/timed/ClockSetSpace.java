@@ -59,6 +59,11 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
+    public boolean needsRounds() {
+        return true;
+    }
+
+    @Override
     public int usefulOwners(long pendingMarkings) {
         return Math.clamp(pendingMarkings / PENDING_MARKINGS_PER_OWNER, 1, Integer.MAX_VALUE);
     }

@@ -2,6 +2,7 @@ package org.reachline.shard.timed;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.reachline.shard.RoundWork;
 
 /**
  * The order in which markings with pending states are expanded. One thread uses it at a time.
@@ -14,12 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * starts from a full set, where it would otherwise be expanded many times with thin ones, at two or three times the cost.
  */
 final class Frontier {
-    /** The recent work is about this much. */
-    private static final long REMEMBERED_WORK = 4_000_000;
-
-    /** Order matters once this many times as much work goes into expanding markings again as into new ones. */
-    private static final double REPETITION_FOR_ROUNDS = 2;
-
     private static final int READY_PER_TAKEN = 64;
 
     private final IntArrayFIFOQueue ready = new IntArrayFIFOQueue();
@@ -57,31 +52,25 @@ final class Frontier {
 
     void beginRound(boolean admit) {
         inRounds = true;
+        firstWork = 0;
+        repeatedWork = 0;
         makeReady(nextRound);
         if (admit) {
             makeReady(held);
         }
     }
 
-    void endRounds() {
-        inRounds = false;
-        makeReady(nextRound);
-    }
-
     void recordWork(int work, boolean expandedBefore) {
         firstWork += expandedBefore ? 0 : work;
         repeatedWork += expandedBefore ? work : 0;
-        if (firstWork + repeatedWork > REMEMBERED_WORK) {
-            firstWork /= 2;
-            repeatedWork /= 2;
-        }
     }
 
-    boolean gainsByRounds() {
-        return repeatedWork >= REPETITION_FOR_ROUNDS * firstWork;
+    RoundWork roundWork() {
+        return new RoundWork(firstWork, repeatedWork);
     }
 
     void clear() {
+        inRounds = false;
         ready.clear();
         nextRound.clear();
         held.clear();

@@ -12,7 +12,6 @@ import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Round;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
 final class Coverage {
@@ -53,6 +52,7 @@ final class Coverage {
         if (envelope.message() instanceof Message.Report report) {
             note(Feature.LOST_A_FILE, !report.status().notesOf(Note.Lost.class).isEmpty());
         } else if (envelope.message() instanceof Message.Bundle bundle) {
+            note(Feature.WORKED_IN_ROUNDS, bundle.roundEnd() != null && !bundle.batches().isEmpty());
             note(
                     Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
@@ -72,7 +72,6 @@ final class Coverage {
             world.breaches.add("worker " + envelope.to() + " was asked to join twice");
         } else if (order instanceof Order.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
-            note(Feature.WORKED_IN_ROUNDS, !poll.round().equals(Round.NONE));
         } else if (order instanceof Order.Assign next) {
             Order.Assign last = assignments.put(envelope.attempt(), next);
             if (next.epoch() > 1 && (last == null || last.epoch() != next.epoch())) {

@@ -9,23 +9,21 @@ import org.reachline.shard.Shards;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 
-/** Tables that make a small model ask for rounds, or run out of memory in the middle of any work, as a large one would. */
+/** Tables that make a small model run out of memory in the middle of any work, as a large one would. */
 final class DemandingShards extends AbstractInvocationHandler {
     private final Shards real;
     private final MemoryAccount memory;
     private final long bytesPerState;
-    private final boolean inRounds;
     private boolean owning;
 
-    private DemandingShards(Shards real, MemoryPool pool, long bytesPerState, boolean inRounds) {
+    private DemandingShards(Shards real, MemoryPool pool, long bytesPerState) {
         this.real = real;
-        this.inRounds = inRounds;
         memory = new MemoryAccount(pool);
         this.bytesPerState = bytesPerState;
     }
 
-    static Shards of(Shards real, MemoryPool pool, long bytesPerState, boolean inRounds) {
-        return Reflection.newProxy(Shards.class, new DemandingShards(real, pool, bytesPerState, inRounds));
+    static Shards of(Shards real, MemoryPool pool, long bytesPerState) {
+        return Reflection.newProxy(Shards.class, new DemandingShards(real, pool, bytesPerState));
     }
 
     @Override
@@ -44,7 +42,6 @@ final class DemandingShards extends AbstractInvocationHandler {
                         owning ? bytesPerState * Arrays.stream(real.states()).sum() : 0);
             }
             case "memoryBytes" -> result = (long) result + memory.heldBytes();
-            case "prefersRounds" -> result = inRounds || (boolean) result;
             case "close" -> memory.close();
             default -> {}
         }

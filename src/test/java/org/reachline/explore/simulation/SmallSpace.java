@@ -50,7 +50,12 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
 
     @Override
     public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
-        return DemandingShards.of(real.newShards(encoding, memory, seed), memory, bytesPerState, inRounds);
+        return DemandingShards.of(real.newShards(encoding, memory, seed), memory, bytesPerState);
+    }
+
+    @Override
+    public boolean needsRounds() {
+        return inRounds;
     }
 
     @Override

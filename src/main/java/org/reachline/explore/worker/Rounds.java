@@ -1,0 +1,121 @@
+package org.reachline.explore.worker;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.reachline.explore.message.RoundEnd;
+import org.reachline.shard.RoundWork;
+import org.reachline.shard.Shards;
+
+/**
+ * Keeps one owner roughly in step with its neighbours, during one epoch. Used by that worker's thread.
+ *
+ * <p>In a round an owner takes in what earlier rounds sent, expands, and then sends its successors and tells every
+ * neighbour. It starts the next round once most of them have finished this one. A barrier would wait for each pause of
+ * each owner, which is most of the time. One that falls behind does several rounds in one, and only one that is far
+ * behind is waited for. Rounds affect the order of the search, and never its result.
+ */
+final class Rounds {
+    static double QUORUM = 0.7;
+    static int MOST_LAG = 3;
+
+    /** More would save work, but leave most owners idle for most of the time. */
+    static int MOST_ROUNDS_PER_ADMISSION = 8;
+
+    /** Old markings are near enough to rest once they take this part of the work that the last new ones took. */
+    static double EBB = 0.3;
+
+    /** Less work for each owner is not worth the messages of a round. */
+    private static final long LEAST_WORK = 3_000;
+
+    /** The end of a round may be lost, and nothing is sent again. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Shards shards;
+    private final int self;
+    private final Int2ObjectOpenHashMap<RoundEnd> latest = new Int2ObjectOpenHashMap<>();
+    private Stage stage = Stage.ABSORBING;
+    private int round = 1;
+    private int lastAdmission;
+    private int knownAdmission;
+    private double admittedWork;
+    private long endedNanos;
+
+    private enum Stage {
+        ABSORBING,
+        EXPANDING,
+        WAITING
+    }
+
+    Rounds(Shards shards, int self, int[] neighbours) {
+        this.shards = shards;
+        this.self = self;
+        for (int neighbour : neighbours) {
+            latest.put(neighbour, new RoundEnd(neighbour, 0, 0, RoundWork.NONE));
+        }
+    }
+
+    void accept(RoundEnd end) {
+        if (latest.containsKey(end.owner()) && latest.get(end.owner()).round() < end.round()) {
+            latest.put(end.owner(), end);
+            knownAdmission = Math.max(knownAdmission, end.lastAdmission());
+        }
+    }
+
+    /** Returns the last round whose batches may be taken in now. */
+    int lastDeliverable() {
+        return stage == Stage.WAITING ? round : round - 1;
+    }
+
+    /** Is asked once nothing is left to take in. */
+    boolean mayExpand() {
+        if (stage == Stage.ABSORBING) {
+            stage = Stage.EXPANDING;
+            shards.beginRound(admit());
+        }
+        return stage == Stage.EXPANDING;
+    }
+
+    boolean waiting() {
+        return stage == Stage.WAITING;
+    }
+
+    /** The owner has nothing more to do in this round. Returns what to tell the neighbours. */
+    RoundEnd end(long nowNanos) {
+        stage = Stage.WAITING;
+        endedNanos = nowNanos;
+        return new RoundEnd(self, round, lastAdmission, shards.roundWork());
+    }
+
+    /** Begins another round if it is time to, and returns 0 then, or else the most nanoseconds left to wait. */
+    long beginIfDue(long nowNanos) {
+        int[] finished =
+                latest.values().stream().mapToInt(RoundEnd::round).sorted().toArray();
+        int ofMost = finished.length == 0 ? round : finished[(int) ((1 - QUORUM) * finished.length)];
+        long leftNanos = endedNanos + LONGEST_WAIT_NANOS - nowNanos;
+        if (leftNanos > 0 && finished.length > 0 && (ofMost < round || finished[0] < round - MOST_LAG)) {
+            return leftNanos;
+        }
+        round = Math.max(round, ofMost) + 1;
+        stage = Stage.ABSORBING;
+        return 0;
+    }
+
+    private boolean admit() {
+        admittedWork = Math.max(admittedWork, mean(RoundWork::first));
+        boolean ebbed = mean(RoundWork::repeated) <= Math.max(LEAST_WORK, EBB * admittedWork);
+        if (knownAdmission > lastAdmission) {
+            lastAdmission = knownAdmission;
+        } else if (ebbed || round - lastAdmission >= MOST_ROUNDS_PER_ADMISSION) {
+            lastAdmission = round;
+        } else {
+            return false;
+        }
+        admittedWork = 0;
+        return true;
+    }
+
+    private double mean(ToLongFunction<RoundWork> part) {
+        return latest.values().stream().map(RoundEnd::work).mapToLong(part).average().orElse(0);
+    }
+}

@@ -103,6 +103,11 @@ public interface Shards extends AutoCloseable {
     /** Returns how many markings have pending states. */
     long pendingMarkings();
 
+    /** Guesses the work of expanding those, where the least that a marking can take is 1. */
+    default long pendingWork() {
+        return pendingMarkings();
+    }
+
     long memoryBytes();
 
     /** Returns the goals that were met since the last call. An owner tells of each goal once. */

@@ -56,6 +56,6 @@ public interface StateSpace {
         return false;
     }
 
-    /** Returns how many owners this many pending markings can keep busy. */
-    int usefulOwners(long pendingMarkings);
+    /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
+    int usefulOwners(long pendingWork);
 }

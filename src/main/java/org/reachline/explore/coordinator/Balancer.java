@@ -28,7 +28,7 @@ final class Balancer {
 
     private static final double GROWTH_AT_ONCE = 1.5;
     private static final double BALANCED_UTILISATION = 0.8;
-    private static final double LEAST_GAIN = 1.25;
+    private static final double LEAST_GAIN = 1.35;
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
@@ -44,10 +44,10 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, byte[] function, long pendingMarkings) {
+    Balancer(Session session, List<Seat> owners, byte[] function, long pendingWork) {
         this.session = session;
         current = new Order.Assign(1, owners, ShardMap.even(function, owners.size()));
-        peakPending = (double) pendingMarkings;
+        peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
         surveyedNanos = peakNanos;
     }
@@ -56,10 +56,10 @@ final class Balancer {
         return current;
     }
 
-    void observe(long pendingMarkings) {
+    void observe(long pendingWork) {
         long now = session.nanoTime();
-        peakPending = Math.max(
-                (double) pendingMarkings, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
+        peakPending =
+                Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
     }
 

@@ -80,7 +80,7 @@ public final class Coordinator extends Actor {
         roster.equip(
                 manifest.encoding(), spill.begin(handle.members(), Math.max(ledger.busyNanos(), manifest.busyNanos())));
         ledger.continueFrom(manifest);
-        int useful = session.space().usefulOwners(manifest.pendingMarkings());
+        int useful = session.space().usefulOwners(manifest.pendingWork());
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, this::finish);

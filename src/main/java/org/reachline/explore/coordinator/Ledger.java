@@ -133,7 +133,7 @@ final class Ledger {
                 encoding(),
                 shardFunction,
                 latest.totalStates(),
-                latest.pendingMarkings(),
+                latest.pendingWork(),
                 sightings(),
                 resumedStates(),
                 networkBytes,

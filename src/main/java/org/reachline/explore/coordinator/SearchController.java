@@ -84,7 +84,7 @@ final class SearchController {
                 session,
                 parts.roster().ready(),
                 parts.spill().spilling() ? new byte[0] : from.shardFunction(),
-                from.pendingMarkings());
+                from.pendingWork());
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
@@ -155,7 +155,7 @@ final class SearchController {
     }
 
     private void observe(Status status) {
-        balancer.observe(status.pendingMarkings());
+        balancer.observe(status.pendingWork());
         if (parts.spill().spilling() && !moving) {
             parts.ledger().keepCount();
         }

@@ -19,12 +19,13 @@ public record Status(
         long receivedBytes,
         int unsettled,
         long pendingMarkings,
+        long pendingWork,
         long[] states,
         long memoryBytes,
         long busyNanos,
         long networkBytes,
         List<Note> notes) {
-    public static final Status NONE = new Status(0, 0, 0, 0, new long[0], 0, 0, 0, List.of());
+    public static final Status NONE = new Status(0, 0, 0, 0, 0, new long[0], 0, 0, 0, List.of());
 
     public Status plus(Status other) {
         long[] allStates = Arrays.copyOf(states, Math.max(states.length, other.states.length));
@@ -36,6 +37,7 @@ public record Status(
                 receivedBytes + other.receivedBytes,
                 unsettled + other.unsettled,
                 pendingMarkings + other.pendingMarkings,
+                pendingWork + other.pendingWork,
                 allStates,
                 memoryBytes + other.memoryBytes,
                 busyNanos + other.busyNanos,

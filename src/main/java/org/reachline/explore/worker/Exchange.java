@@ -97,7 +97,8 @@ final class Exchange {
     void accept(Message.Bundle bundle) {
         for (Batch batch : bundle.batches()) {
             if (batch.owner() == self) {
-                arrived.add(new Arrival(batch, bundle.roundEnd() == null ? 0 : bundle.roundEnd().round()));
+                arrived.add(new Arrival(
+                        batch, bundle.roundEnd() == null ? 0 : bundle.roundEnd().round()));
             } else {
                 route(batch);
             }

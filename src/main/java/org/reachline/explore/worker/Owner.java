@@ -27,6 +27,7 @@ final class Owner implements AutoCloseable {
     private final BiConsumer<Seat, Message> network;
     private final Shards shards;
     private final FileSeries log;
+    private final boolean needsRounds;
     private final List<Note> notes = new ArrayList<>();
 
     /** Bundles of an epoch that this worker has not yet been told of. */
@@ -50,7 +51,8 @@ final class Owner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         shards = Tables.open(session, seat, join);
-        rounds = new Rounds(shards, -1, new int[0]);
+        needsRounds = session.space().needsRounds() && join.spill() == null;
+        rounds = new Rounds(shards, -1, new int[0], session.nanoTime());
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
@@ -120,7 +122,7 @@ final class Owner implements AutoCloseable {
         if (rounds.waiting()) {
             return Math.min(rounds.beginIfDue(session.nanoTime()), batches.sendIfDue(shards, busy, false));
         }
-        if (!busy) {
+        if (!busy || rounds.overdue(session.nanoTime())) {
             batches.endRound(shards, rounds.end(session.nanoTime()));
         }
         return 0;
@@ -182,6 +184,7 @@ final class Owner implements AutoCloseable {
                 unsettled ? 1 : 0,
                 // The search must not seem to be over before it has started again.
                 shards.pendingMarkings() + (outgrown ? 1 : 0),
+                shards.pendingWork(),
                 shards.states(),
                 shards.memoryBytes(),
                 unreportedNanos,
@@ -200,10 +203,10 @@ final class Owner implements AutoCloseable {
         int self = order.owners().indexOf(seat);
         if (self >= 0 || exchange != null) {
             owning = self >= 0;
-            keepsInStep = owning && order.owners().size() > 1 && session.space().needsRounds();
+            keepsInStep = owning && order.owners().size() > 1 && needsRounds;
             phase = Order.Phase.HOLD;
             exchange = new Exchange(session, order.epoch(), order.owners(), self, network);
-            rounds = new Rounds(shards, self, exchange.neighbours());
+            rounds = new Rounds(shards, self, exchange.neighbours(), session.nanoTime());
             shards.assign(order.map(), self);
             List<Message.Bundle> waiting = List.copyOf(early);
             early.clear();

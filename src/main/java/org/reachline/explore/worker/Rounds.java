@@ -11,25 +11,18 @@ import org.reachline.shard.Shards;
  * Keeps one owner roughly in step with its neighbours, during one epoch. Used by that worker's thread.
  *
  * <p>In a round an owner takes in what earlier rounds sent, expands, and then sends its successors and tells every
- * neighbour. It starts the next round once most of them have finished this one. A barrier would wait for each pause of
- * each owner, which is most of the time. One that falls behind does several rounds in one, and only one that is far
- * behind is waited for. Rounds affect the order of the search, and never its result.
+ * neighbour. It starts the next round once they have all finished this one. Rounds affect the order of the search, and
+ * never its result. The constants are measured in {@code journal/spreading-sets.md}.
  */
 final class Rounds {
-    static double QUORUM = 0.7;
-    static int MOST_LAG = 3;
-
     /** More would save work, but leave most owners idle for most of the time. */
-    static int MOST_ROUNDS_PER_ADMISSION = 8;
-
-    /** Old markings are near enough to rest once they take this part of the work that the last new ones took. */
-    static double EBB = 0.3;
+    private static final int MOST_ROUNDS_PER_ADMISSION = 8;
 
     /** Less work for each owner is not worth the messages of a round. */
     private static final long LEAST_WORK = 3_000;
 
-    /** The end of a round may be lost, and nothing is sent again. */
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** No owner works or waits for longer in one round: mail is held up meanwhile, and the end of a round may be lost. */
+    private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Shards shards;
     private final int self;
@@ -39,7 +32,7 @@ final class Rounds {
     private int lastAdmission;
     private int knownAdmission;
     private double admittedWork;
-    private long endedNanos;
+    private long stageNanos;
 
     private enum Stage {
         ABSORBING,
@@ -47,7 +40,8 @@ final class Rounds {
         WAITING
     }
 
-    Rounds(Shards shards, int self, int[] neighbours) {
+    Rounds(Shards shards, int self, int[] neighbours, long nowNanos) {
+        stageNanos = nowNanos;
         this.shards = shards;
         this.self = self;
         for (int neighbour : neighbours) {
@@ -80,30 +74,34 @@ final class Rounds {
         return stage == Stage.WAITING;
     }
 
-    /** The owner has nothing more to do in this round. Returns what to tell the neighbours. */
+    boolean overdue(long nowNanos) {
+        return nowNanos - stageNanos >= LONGEST_NANOS;
+    }
+
+    /** Ends this owner's work in the round. Returns what to tell the neighbours. */
     RoundEnd end(long nowNanos) {
         stage = Stage.WAITING;
-        endedNanos = nowNanos;
+        stageNanos = nowNanos;
         return new RoundEnd(self, round, lastAdmission, shards.roundWork());
     }
 
     /** Begins another round if it is time to, and returns 0 then, or else the most nanoseconds left to wait. */
     long beginIfDue(long nowNanos) {
-        int[] finished =
-                latest.values().stream().mapToInt(RoundEnd::round).sorted().toArray();
-        int ofMost = finished.length == 0 ? round : finished[(int) ((1 - QUORUM) * finished.length)];
-        long leftNanos = endedNanos + LONGEST_WAIT_NANOS - nowNanos;
-        if (leftNanos > 0 && finished.length > 0 && (ofMost < round || finished[0] < round - MOST_LAG)) {
-            return leftNanos;
+        int finishedByAll =
+                latest.values().stream().mapToInt(RoundEnd::round).min().orElse(round);
+        if (finishedByAll < round && !overdue(nowNanos)) {
+            return stageNanos + LONGEST_NANOS - nowNanos;
         }
-        round = Math.max(round, ofMost) + 1;
+        round = Math.max(round, finishedByAll) + 1;
+        stageNanos = nowNanos;
         stage = Stage.ABSORBING;
         return 0;
     }
 
+    /** Old markings are near enough to rest once they take no more work than the last new ones did. */
     private boolean admit() {
         admittedWork = Math.max(admittedWork, mean(RoundWork::first));
-        boolean ebbed = mean(RoundWork::repeated) <= Math.max(LEAST_WORK, EBB * admittedWork);
+        boolean ebbed = mean(RoundWork::repeated) <= Math.max(LEAST_WORK, admittedWork);
         if (knownAdmission > lastAdmission) {
             lastAdmission = knownAdmission;
         } else if (ebbed || round - lastAdmission >= MOST_ROUNDS_PER_ADMISSION) {
@@ -116,6 +114,10 @@ final class Rounds {
     }
 
     private double mean(ToLongFunction<RoundWork> part) {
-        return latest.values().stream().map(RoundEnd::work).mapToLong(part).average().orElse(0);
+        return latest.values().stream()
+                .map(RoundEnd::work)
+                .mapToLong(part)
+                .average()
+                .orElse(0);
     }
 }

@@ -79,7 +79,7 @@ public final class PackedSpace implements StateSpace {
     }
 
     @Override
-    public int usefulOwners(long pendingMarkings) {
-        return Math.clamp(pendingMarkings / PENDING_STATES_PER_OWNER, 1, Integer.MAX_VALUE);
+    public int usefulOwners(long pendingWork) {
+        return Math.clamp(pendingWork / PENDING_STATES_PER_OWNER, 1, Integer.MAX_VALUE);
     }
 }

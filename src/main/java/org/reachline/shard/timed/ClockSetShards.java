@@ -374,6 +374,11 @@ final class ClockSetShards implements Shards {
     }
 
     @Override
+    public long pendingWork() {
+        return Math.max(pendingMarkings(), frontier.pendingWork() / WORK_PER_VISIT);
+    }
+
+    @Override
     public long memoryBytes() {
         return memory.heldBytes();
     }

@@ -14,8 +14,11 @@ import org.reachline.task.Task;
 
 /** A task's states as markings with sets of clock values. It suits every task, and needs no preparation. Immutable. */
 public final class ClockSetSpace implements StateSpace {
-    /** With fewer, an owner mostly waits for the others, and expands sets that are still thin. */
-    private static final int PENDING_MARKINGS_PER_OWNER = 16;
+    /**
+     * What a message costs, in the least work of a marking. In a round of N owners each has 1/N of the work and N messages,
+     * so the best N is the square root of the round's work over this.
+     */
+    private static final double WORK_PER_MESSAGE = 60;
 
     private static final int SLICES_PER_OWNER = 8;
 
@@ -64,7 +67,7 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public int usefulOwners(long pendingMarkings) {
-        return Math.clamp(pendingMarkings / PENDING_MARKINGS_PER_OWNER, 1, Integer.MAX_VALUE);
+    public int usefulOwners(long pendingWork) {
+        return Math.max(1, (int) Math.sqrt(pendingWork / WORK_PER_MESSAGE));
     }
 }

@@ -16,6 +16,7 @@ import org.reachline.shard.RoundWork;
  */
 final class Frontier {
     private static final int READY_PER_TAKEN = 64;
+    private static final int REMEMBERED_VISITS = 1 << 10;
 
     private final IntArrayFIFOQueue ready = new IntArrayFIFOQueue();
     private final IntArrayFIFOQueue nextRound = new IntArrayFIFOQueue();
@@ -23,6 +24,7 @@ final class Frontier {
     private boolean inRounds;
     private long firstWork;
     private long repeatedWork;
+    private double usualWork;
 
     void add(int marking, boolean expandedBefore, boolean fromOtherShard) {
         (!expandedBefore ? held : inRounds && fromOtherShard ? nextRound : ready).enqueue(marking);
@@ -61,8 +63,14 @@ final class Frontier {
     }
 
     void recordWork(int work, boolean expandedBefore) {
+        usualWork += (work - usualWork) / REMEMBERED_VISITS;
         firstWork += expandedBefore ? 0 : work;
         repeatedWork += expandedBefore ? work : 0;
+    }
+
+    /** Guesses the work of expanding each listed marking once. */
+    long pendingWork() {
+        return (long) (size() * usualWork);
     }
 
     RoundWork roundWork() {

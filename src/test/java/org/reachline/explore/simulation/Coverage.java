@@ -52,7 +52,9 @@ final class Coverage {
         if (envelope.message() instanceof Message.Report report) {
             note(Feature.LOST_A_FILE, !report.status().notesOf(Note.Lost.class).isEmpty());
         } else if (envelope.message() instanceof Message.Bundle bundle) {
-            note(Feature.WORKED_IN_ROUNDS, bundle.roundEnd() != null && !bundle.batches().isEmpty());
+            note(
+                    Feature.WORKED_IN_ROUNDS,
+                    bundle.roundEnd() != null && !bundle.batches().isEmpty());
             note(
                     Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);

@@ -69,7 +69,7 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     }
 
     @Override
-    public int usefulOwners(long pendingMarkings) {
-        return Math.clamp(pendingMarkings / markingsPerOwner, 1, Integer.MAX_VALUE);
+    public int usefulOwners(long pendingWork) {
+        return Math.clamp(pendingWork / markingsPerOwner, 1, Integer.MAX_VALUE);
     }
 }

@@ -11,7 +11,9 @@ It found:
 
 - A lone owner kept its checkpoint on one machine if the other nodes were idle members, or the coordinator's.
 - An order to leave could overtake the order to join, and the attempt then ended after 30 s for want of an answer (1 in 4,000 seeds).
-- One fault of spilling: see [states on disk](states-on-disk.md).
+- The counts of owners that had finished were kept when another ran out of memory while counting (2 in 6,000 seeds). The final
+  comparison of the two counts caught it.
+- Another fault of spilling: see [states on disk](states-on-disk.md).
 
 | Broken on purpose | Seeds that fail, of 300 |
 |---|---|
@@ -19,7 +21,7 @@ It found:
 | A cut does not wait for unsettled workers | 95 |
 | A node hands a message to another attempt | 8 |
 | The manifest is committed before it is synced | 263 |
-| The files are reported before they are synced | FILES |
+| The files are reported before they are synced | 267 |
 | A sweep keeps no checkpoint | 170 |
 | Spilled slices are cut with batches waiting | 33 |
 
@@ -39,4 +41,4 @@ number, so each checkpoint's order now carries a rule, and each node applies it 
 coordinator a call for each file. A commit that failed may have taken effect, so its files are kept.
 
 A checkpoint of clock sets holds everything. On one machine the next comes after 60 times the pause of the last, and on a cluster
-after 20 times. The pause doubles at most a few times, so that costs a few percent; it was not measured apart.
+after 20 times. `agv_8` held for 1.7 s of 97 s, on a machine with three times more work than cores.

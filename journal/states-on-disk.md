@@ -21,6 +21,8 @@ Each slice is one more owner in the map that the tables get, so one decorator se
 | `agv_8` | 44 s | 103 s (2.3x) | 25 |
 | `kanban8` | 18 s | 80 s (4.4x) | 31 |
 
+Three nodes of one thread and 96 MiB each answered `agv_8` in 100 s.
+
 Only one coarseness was measured: about 48 busy shards for each owner, chosen from a sample near the point of failure. With a hash
 of the whole marking, a turn would advance by one step, so every level of the search would read and write everything.
 `kanban8` spent about a quarter of its time on the last 0.2% of its states, in turns that load a slice for a few of them.

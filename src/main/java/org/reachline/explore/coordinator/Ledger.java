@@ -37,6 +37,8 @@ final class Ledger {
     /** Starts again from a checkpoint. What was sighted stays true. */
     void continueFrom(Manifest manifest) {
         base = manifest;
+        tallies.clear();
+        markingLists.clear();
         leastStates = manifest.states();
         latest = Status.NONE;
         sentBytes = 0;
@@ -154,7 +156,11 @@ final class Ledger {
                     .map(ofWorker -> ofWorker.get(configuration))
                     .reduce(Tally::plus)
                     .orElseThrow();
-            checkState(tally.states() == latest.states()[index], "the counts do not add up");
+            checkState(
+                    tally.states() == latest.states()[index],
+                    "the counts do not add up: %s states were found, and %s counted",
+                    latest.states()[index],
+                    tally.states());
             BitSet fired = BitSet.valueOf(tally.fired());
             List<Integer> neverFired = IntStream.range(
                             0, model.configurations().get(index).transitions().size())

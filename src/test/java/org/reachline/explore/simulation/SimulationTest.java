@@ -56,6 +56,12 @@ class SimulationTest {
     }
 
     @Test
+    void aSearchThatRunsOutOfMemoryWhileCountingForgetsThoseCounts() {
+        assertThat(failureOf(4089, ConcurrentHashMultiset.create())).isEmpty();
+        assertThat(failureOf(5564, ConcurrentHashMultiset.create())).isEmpty();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             Simulation first = simulate(seed);

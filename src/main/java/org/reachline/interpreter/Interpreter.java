@@ -115,7 +115,7 @@ public final class Interpreter {
     }
 
     public boolean isDeadlock(State state) {
-        return openSwitches(state).isEmpty()
+        return switchesFrom.get(state.configuration()).stream().noneMatch(index -> isOpen(state, index))
                 && Arrays.stream(net(state).spontaneous())
                         .allMatch(transition ->
                                 Window.of(net(state), transition, state).opens() == Window.NEVER);
@@ -131,21 +131,8 @@ public final class Interpreter {
         return opens == 0 || (opens != Window.NEVER && !isUrgent(state));
     }
 
-    /** Whether no transition can start a step in a state's marking, with its clocks or with any later ones. */
-    boolean isBlockedForGood(State state) {
-        return Arrays.stream(net(state).spontaneous())
-                .mapToObj(net(state)::transition)
-                .noneMatch(transition -> transition.tests().stream().allMatch(test -> test.holds(state.marking()))
-                        && transition.takes().stream()
-                                .allMatch(take -> state.marking()[take.place()] >= take.weight()
-                                        && state.clocks()[take.place()] <= take.latest()));
-    }
-
-    /** Returns the indexes of the switches whose guards hold in a state. */
-    public List<Integer> openSwitches(State state) {
-        return switchesFrom.get(state.configuration()).stream()
-                .filter(index -> isOpen(state, index))
-                .toList();
+    List<Integer> switchesFrom(int configuration) {
+        return switchesFrom.get(configuration);
     }
 
     /** Returns the indexes of the invariants of a state's configuration that are false in it, ascending. */
@@ -250,7 +237,8 @@ public final class Interpreter {
                 .orElse(0);
     }
 
-    private State reconfigure(State state, long delay, int switchIndex) {
+    /** Returns where a switch leads after a wait, whether or not that is an edge. */
+    State reconfigure(State state, long delay, int switchIndex) {
         Switch change = model.switches().get(switchIndex);
         if (change.target() == Switch.OUTSIDE) {
             return Edge.OUTSIDE;

@@ -1,6 +1,7 @@
 package org.reachline.interpreter;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,32 +74,34 @@ public final class StandstillSearch {
         }
     }
 
-    /**
-     * Settles most standstills without looking at any wait, however long the timers are: a switch after a wait leads to
-     * the same marking as one at once, with later clocks.
-     */
+    /** Settles most standstills without looking at any wait, however long the timers are. False if it cannot tell. */
     private boolean isBlockedInEveryMode(State start) {
         SearchBudget budget = new SearchBudget(WORK_OF_A_SEARCH);
-        Set<State> seen = new HashSet<>(List.of(start));
-        Queue<State> pending = new ArrayDeque<>(seen);
+        Set<Prospect> seen = new HashSet<>(List.of(new Prospect(start, new BitSet())));
+        Queue<Prospect> pending = new ArrayDeque<>(seen);
         while (!pending.isEmpty()) {
-            State state = pending.remove();
+            State state = pending.element().state();
             budget.spend(WORK_OF_A_BYTE * bytesOf(state));
-            if (!interpreter.isBlockedForGood(state)) {
+            Prospect prospect = pending.remove()
+                    .afterAnytimeSteps(model.configurations().get(state.configuration()), budget)
+                    .orElse(null);
+            if (prospect == null) {
                 return false;
             }
-            for (int index : interpreter.openSwitches(state)) {
-                Move change = new Move.Reconfigure(0, index);
-                if (leadsToMovement(change)) {
+            for (int index : interpreter.switchesFrom(state.configuration())) {
+                Switch change = model.switches().get(index);
+                if (change.leadsToMovement() && prospect.mayOpen(change)) {
                     return false;
                 }
-                interpreter
-                        .follow(state, change)
-                        .filter(target -> target.configuration() != Switch.OUTSIDE && seen.add(target))
-                        .ifPresent(pending::add);
+                if (change.target() != Switch.OUTSIDE && prospect.mayOpen(change)) {
+                    Prospect next = prospect.after(change, interpreter.reconfigure(state, 0, index));
+                    if (seen.add(next)) {
+                        pending.add(next);
+                    }
+                }
             }
         }
-        seen.forEach(state -> remember(state, false));
+        seen.forEach(prospect -> remember(prospect.state(), false));
         return true;
     }
 

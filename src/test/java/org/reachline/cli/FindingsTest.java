@@ -109,6 +109,18 @@ final class FindingsTest {
     }
 
     @Test
+    void aButtonBesideAJamDoesNotHideIt() throws IOException {
+        String text = GATE.formatted(60_000, """
+                module Button { place up = 1, down
+                  anytime transition press : up -> down  anytime transition release : down -> up }
+                configuration Manned extends Light { instance button : Button }
+                switch arrive : Light -> Manned when gate.idle""");
+
+        assertThat(json(1, text, "--no-reuse").at("/properties/0/configuration").asText())
+                .isEqualTo("Manned");
+    }
+
+    @Test
     void aLongTimerDoesNotHideAStandstill() throws IOException {
         String text = GATE.formatted(60_000, "switch again : Light -> Light when gate.rejecting keep gate");
 

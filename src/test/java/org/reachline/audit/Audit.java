@@ -47,6 +47,9 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--faults", description = "For run.")
     private int faults = 200;
 
+    @Option(names = "--early-faults", description = "For run: further ones before the rush, while groups are resized.")
+    private int earlyFaults = 50;
+
     @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "For run: ${COMPLETION-CANDIDATES}.")
     private List<Fault> only = List.of();
 
@@ -84,7 +87,10 @@ public final class Audit implements Callable<Integer> {
         return switch (step) {
             case PREPARE -> 0;
             case RECORD -> {
-                trial.recordClients(requireNonNull(connectionFile, "--cluster"), this::awaitStopFile);
+                trial.recordClients(requireNonNull(connectionFile, "--cluster"), clients -> {
+                    clients.startRush();
+                    awaitStopFile();
+                });
                 yield 0;
             }
             case JUDGE -> judge(trial, List.of());
@@ -94,7 +100,7 @@ public final class Audit implements Callable<Integer> {
                         .filter(fault -> only.isEmpty() || only.contains(fault))
                         .toList();
                 checkArgument(!kinds.isEmpty(), "None of these faults can be done here");
-                yield judge(trial, trial.recordUnderFaults(machines, nodes, kinds, faults));
+                yield judge(trial, trial.recordUnderFaults(machines, nodes, kinds, earlyFaults, faults));
             }
         };
     }

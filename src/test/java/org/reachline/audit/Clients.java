@@ -1,6 +1,7 @@
 package org.reachline.audit;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,19 @@ final class Clients implements AutoCloseable {
         this.seeds = new SplittableRandom(seed);
     }
 
-    void start() {
+    /** By themselves these leave cores idle, so their groups grow and shrink. */
+    void startLongSearches() {
+        for (String model : List.of(Workload.TIMED, Workload.UNTIMED)) {
+            repeat(
+                    Path.of(model).getParent().toString(),
+                    THINKING,
+                    (submissions, random) -> follow(submissions.longSearch(model), random));
+        }
+        repeat("passerby", Duration.ofSeconds(8), (submissions, random) -> follow(submissions.smallSearches(), random));
+    }
+
+    /** These keep every core busy and many tasks waiting. */
+    void startRush() {
         for (int engineer = 0; engineer < ENGINEERS; engineer++) {
             repeat("engineer" + engineer, THINKING, (submissions, random) -> follow(submissions.revision(), random));
         }

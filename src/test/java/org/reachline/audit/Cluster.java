@@ -60,6 +60,10 @@ final class Cluster implements AutoCloseable {
         return nodes.stream().filter(Node::isMember).toList();
     }
 
+    Optional<Node> named(String name) {
+        return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+    }
+
     /** Waits until all nodes have joined and all members count, and returns the leader. Gives up if a node crashes. */
     Optional<Node> awaitHealth(Duration limit) throws IOException, InterruptedException {
         long start = System.nanoTime();
@@ -70,10 +74,7 @@ final class Cluster implements AutoCloseable {
                 JsonNode status = api.get(api.members().get(turn % api.members().size()), "status")
                         .body();
                 if (status.path("nodes").size() == nodes.size()) {
-                    return nodes.stream()
-                            .filter(node ->
-                                    node.name().equals(status.path("leader").asText()))
-                            .findFirst();
+                    return named(status.path("leader").asText());
                 }
             }
             Thread.sleep(POLL_PAUSE);

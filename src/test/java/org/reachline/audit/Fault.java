@@ -26,7 +26,8 @@ enum Fault {
     FULL_FOLLOWER_AND_NEW_LEADER,
     WRONG_CLOCK,
     WRONG_LEADER_CLOCK,
-    LATE_WORKERS;
+    LATE_WORKERS,
+    KILL_IN_RESIZE;
 
     /** Returns the faults that can be done on these machines. */
     static List<Fault> possibleOn(Machines machines) throws IOException, InterruptedException {
@@ -59,6 +60,9 @@ enum Fault {
     }
 
     boolean hasOneVictim() {
-        return this != KILL_ALL && this != FLIP_STORES && this != FULL_MEMBER_DISKS && this != LATE_WORKERS;
+        return switch (this) {
+            case KILL_ALL, FLIP_STORES, FULL_MEMBER_DISKS, LATE_WORKERS -> false;
+            default -> true;
+        };
     }
 }

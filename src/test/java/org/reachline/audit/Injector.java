@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -13,6 +14,7 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     private static final Duration TIME_TO_WRITE = Duration.ofSeconds(3);
     private static final Duration TIME_TO_RESTART_AND_ELECT = Duration.ofSeconds(12);
     private static final Duration WORKERS_DELAY = Duration.ofSeconds(10);
+    private static final Duration TIME_TO_RESIZE = Duration.ofMillis(700);
     private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofHours(2), Duration.ofDays(31), Duration.ofDays(3650));
 
@@ -24,6 +26,7 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
         log.note(fault + " " + (fault.hasOneVictim() ? victim.name() : "everywhere"));
         switch (fault) {
             case KILL, KILL_LEADER -> victim.kill().backUp();
+            case KILL_IN_RESIZE -> killInResize(victim, leader, random);
             case PAUSE, PAUSE_LEADER -> victim.pause();
             case KILL_ALL -> cluster.nodes().parallelStream().forEach(Node::kill);
             case FLIP_STORES -> {
@@ -78,6 +81,21 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     private static void run(List<Node> nodes) throws IOException, InterruptedException {
         for (Node node : nodes) {
             node.run();
+        }
+    }
+
+    /** Kills a node while a group takes on others or moves its shards, and every other time its coordinator too. */
+    private void killInResize(Node victim, Node leader, SplittableRandom random)
+            throws IOException, InterruptedException {
+        Optional<Node> coordinator = Resizes.awaitCoordinator(cluster, leader);
+        Thread.sleep(random.nextLong(TIME_TO_RESIZE.toMillis()));
+        victim.kill();
+        log.note(coordinator
+                .map(node -> "  while " + node + " resizes its group")
+                .orElse("  no group was resized"));
+        if (random.nextBoolean() && coordinator.isPresent()) {
+            log.note("  and " + coordinator.get());
+            coordinator.get().kill();
         }
     }
 

@@ -27,7 +27,6 @@ final class Nemesis {
 
     private final Cluster cluster;
     private final Machines machines;
-    private final List<Fault> kinds;
     private final FaultLog log;
     private final Injector injector;
     private final Random schedule;
@@ -35,10 +34,9 @@ final class Nemesis {
     private final List<Breach> breaches = new ArrayList<>();
     private Node leader;
 
-    Nemesis(Cluster cluster, Machines machines, List<Fault> kinds, FaultLog log, long seed) {
+    Nemesis(Cluster cluster, Machines machines, FaultLog log, long seed) {
         this.cluster = cluster;
         this.machines = machines;
-        this.kinds = kinds;
         this.log = log;
         this.injector = new Injector(cluster, machines, log);
         this.schedule = new Random(seed);
@@ -53,24 +51,28 @@ final class Nemesis {
     }
 
     /** Returns the rounds from which the cluster did not recover by itself. */
-    List<Breach> inject(int faults) throws IOException, InterruptedException {
+    List<Breach> breaches() {
+        return List.copyOf(breaches);
+    }
+
+    void inject(List<Fault> kinds, int faults) throws IOException, InterruptedException {
+        deck.clear();
         int injected = 0;
         while (injected < faults) {
             Thread.sleep(schedule.nextInt(LONGEST_CALM_MILLIS));
-            injected += round(Math.min(faults - injected, 1 + schedule.nextInt(MOST_FAULTS_A_ROUND)));
+            injected += round(kinds, Math.min(faults - injected, 1 + schedule.nextInt(MOST_FAULTS_A_ROUND)));
             Thread.sleep(schedule.nextInt(LONGEST_HOLD_MILLIS));
             if (!recover() && !replaceDisksOfCrashed()) {
                 break;
             }
         }
-        return breaches;
     }
 
-    private int round(int most) throws IOException, InterruptedException {
+    private int round(List<Fault> kinds, int most) throws IOException, InterruptedException {
         int lossesLeft = cluster.members().size() / 2;
         int count = 0;
-        while (count < most && (lossesLeft > 0 || !upcoming().losesWrites())) {
-            Fault fault = upcoming();
+        while (count < most && (lossesLeft > 0 || !upcoming(kinds).losesWrites())) {
+            Fault fault = upcoming(kinds);
             deck.removeFirst();
             lossesLeft -= fault.losesWrites() ? 1 : 0;
             injector.apply(fault, leader, new SplittableRandom(schedule.nextLong()));
@@ -80,7 +82,7 @@ final class Nemesis {
         return count;
     }
 
-    private Fault upcoming() {
+    private Fault upcoming(List<Fault> kinds) {
         if (deck.isEmpty()) {
             var faults = new ArrayList<>(kinds);
             Collections.shuffle(faults, schedule);

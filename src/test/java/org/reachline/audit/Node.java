@@ -85,10 +85,12 @@ final class Node {
 
     /** As an operator finds out: a restarted member counts again once its log says so. */
     boolean hasCaughtUp() throws IOException {
+        return !member || logSinceStart().contains("has caught up");
+    }
+
+    String logSinceStart() throws IOException {
         byte[] bytes = Files.readAllBytes(log);
-        return !member
-                || new String(bytes, logStart, bytes.length - logStart, StandardCharsets.UTF_8)
-                        .contains("has caught up");
+        return new String(bytes, logStart, bytes.length - logStart, StandardCharsets.UTF_8);
     }
 
     @Override

@@ -35,6 +35,19 @@ final class Submissions {
         return of(pick("large"), random.nextInt(3) == 0 ? Map.of("reuse", false) : spread());
     }
 
+    /** Without a spread, the scheduler resizes the group as other tasks come and go. */
+    Submission longSearch(String model) {
+        return of(
+                model,
+                random.nextInt(4) == 0
+                        ? spread()
+                        : Map.of("reuse", false, "checkpoint_seconds", 1 + random.nextInt(3)));
+    }
+
+    Submission smallSearches() {
+        return of(pick("night"), Map.of("reuse", false));
+    }
+
     Submission unbounded() {
         return of(Workload.UNBOUNDED, Map.of("reuse", random.nextBoolean()));
     }

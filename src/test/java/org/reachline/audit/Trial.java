@@ -4,28 +4,39 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 
 /** One audit, whose record, logs and traces lie in one folder. */
 record Trial(Command reachline, Workload workload, Path folder, long seed) {
-    /** What happens to the cluster while the clients work. */
+    /** What happens to the cluster while the clients work. The rush is left for it to start. */
     interface Weather {
-        void pass() throws IOException, InterruptedException;
+        void pass(Clients clients) throws IOException, InterruptedException;
     }
 
-    /** Records clients on a cluster of this machine's processes, and returns what the nemesis holds against it. */
-    List<Breach> recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int faults)
+    /**
+     * Records clients on a cluster of this machine's processes, and returns what the nemesis holds against it. The
+     * {@code earlyFaults} come before the rush, and a third of them wait for a resize.
+     */
+    List<Breach> recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int earlyFaults, int faults)
             throws IOException, InterruptedException, ExecutionException {
         Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
-        var breaches = new ArrayList<Breach>();
         try (var cluster = new Cluster(reachline, machines, nodes, connectionFile)) {
-            var nemesis = new Nemesis(cluster, machines, kinds, new FaultLog(folder.resolve("faults.log")), seed);
+            var nemesis = new Nemesis(cluster, machines, new FaultLog(folder.resolve("faults.log")), seed);
             nemesis.startCluster();
-            recordClients(connectionFile, () -> breaches.addAll(nemesis.inject(faults)));
+            var earlyKinds = new ArrayList<>(kinds);
+            if (kinds.contains(Fault.KILL_IN_RESIZE)) {
+                earlyKinds.addAll(Collections.nCopies(kinds.size() / 2, Fault.KILL_IN_RESIZE));
+            }
+            recordClients(connectionFile, clients -> {
+                nemesis.inject(earlyKinds, earlyFaults);
+                clients.startRush();
+                nemesis.inject(kinds, faults);
+            });
+            return nemesis.breaches();
         }
-        return breaches;
     }
 
     void recordClients(Path connectionFile, Weather weather)
@@ -34,8 +45,8 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
         Command submit = reachline.with("submit", "--cluster", connectionFile);
         try (var api = new Api(connectionFile);
                 var clients = new Clients(new Recorder(api, submit, workload, recordFile()), workload, seed)) {
-            clients.start();
-            weather.pass();
+            clients.startLongSearches();
+            weather.pass(clients);
             clients.finish();
         }
     }

@@ -12,7 +12,11 @@ import java.util.stream.Collectors;
 
 /** What a record shows: the breaches, and how much was put to the test. */
 record Verdict(
-        List<Breach> breaches, Map<String, Long> jobsByStatus, long resumedJobs, int requests, int counterexamples) {
+        List<Breach> breaches,
+        Map<String, Long> jobsByStatus,
+        Map<String, Long> resumedJobs,
+        int requests,
+        int counterexamples) {
     static Verdict of(Workload workload, List<Exchange> record, List<Command> replayers, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         var breaches = new LinkedHashSet<>(AnswerRules.check(workload, record));
@@ -27,9 +31,11 @@ record Verdict(
         if (!jobsByStatus.containsKey("complete")) {
             breaches.add(new Breach(Breach.Promise.EVERY_JOB_ENDS, "No job was completed"));
         }
-        long resumed = ends.stream()
+        Map<String, Long> resumed = new TreeMap<>(Map.of("timed", 0L, "untimed", 0L));
+        ends.stream()
                 .filter(end -> end.reply().at("/work/resumed_states").asLong() > 0)
-                .count();
+                .map(end -> end.submission().model().equals(Workload.UNTIMED) ? "untimed" : "timed")
+                .forEach(kind -> resumed.merge(kind, 1L, Long::sum));
         return new Verdict(
                 List.copyOf(breaches),
                 jobsByStatus,
@@ -39,7 +45,7 @@ record Verdict(
     }
 
     String summary() {
-        return "%d requests; jobs %s, %d of them resumed from a checkpoint; %d distinct counterexamples; %d breaches"
+        return "%d requests; jobs %s, resumed from a checkpoint %s; %d distinct counterexamples; %d breaches"
                 .formatted(requests, jobsByStatus, resumedJobs, counterexamples, breaches.size());
     }
 }

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  */
 record Workload(Path folder, Map<String, JsonNode> answers) {
     static final String UNBOUNDED = "unbounded/main.pnml";
+    static final String TIMED = "timed/main.tnces";
+    static final String UNTIMED = "untimed/main.tnces";
     private static final String ANSWERS = "answers.jsonl";
     private static final int LARGE_REVISIONS_WITH_FINDINGS = 2;
 
@@ -49,6 +51,17 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
                 2,
                 "-o",
                 folder.resolve("large/line"));
+        reachline.run(
+                "generate",
+                "model",
+                "--seed",
+                seed,
+                "--states",
+                8 * size.largeStates(),
+                "-o",
+                folder.resolve(TIMED).getParent());
+        Files.createDirectories(folder.resolve(UNTIMED).getParent());
+        Files.writeString(folder.resolve(UNTIMED), ToolRing.withAbout(2 * size.largeStates()));
         Files.createDirectories(folder.resolve(UNBOUNDED).getParent());
         Files.writeString(folder.resolve(UNBOUNDED), """
                 <pnml><net id="n" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="g">
@@ -60,7 +73,9 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
                 reachline.with("check", "--json", "--threads", 4, "--memory", "2g", "--data", folder.resolve("store"));
         var models = new ArrayList<>(revisions(folder.resolve("night")));
         models.add(folder.resolve("large/line/main.tnces"));
-        // A finding in a large exploration has its counterexample traced back through checkpoints.
+        models.add(folder.resolve(TIMED));
+        models.add(folder.resolve(UNTIMED));
+        // What a large search finds before a fault must come through its checkpoints.
         results(check, revisions(folder.resolve("large"))).stream()
                 .filter(result -> !result.findValues("trace").isEmpty())
                 .limit(LARGE_REVISIONS_WITH_FINDINGS)

@@ -278,7 +278,7 @@ class SchedulingTest {
         SimulatedAttempt resumed = cluster.attempts.getLast();
         assertThat(resumed.spec.members()).hasSize(7);
         assertThat(resumed.spec.afterFailure()).isTrue();
-        assertThat(resumed.resumedStates).isGreaterThan(earlier);
+        assertThat(earlier).isGreaterThan(100_000_000).isLessThan(resumed.resumedStates);
     }
 
     @Test
@@ -327,7 +327,7 @@ class SchedulingTest {
         cluster.node(cluster.catalog.leader()).crash();
         cluster.time.pass(8_000);
         assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
-        assertThat(cluster.attempts.get(before).resumedStates).isGreaterThan(earlier);
+        assertThat(earlier).isGreaterThan(30_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
     }
 
     @Test

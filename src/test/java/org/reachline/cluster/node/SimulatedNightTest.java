@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,16 @@ class SimulatedNightTest {
             SimulatedNight night = new SimulatedNight(seed, kind, nodes, threads).run();
             assertThat(night.seconds()).isBetween(night.workAndPathSeconds(), factor * night.workAndPathSeconds());
         }
+    }
+
+    @Test
+    void warmNightsDoBetterOnAverageThanTheWorstMay() {
+        assertThat(LongStream.rangeClosed(11, 14)
+                        .mapToObj(seed -> new SimulatedNight(seed, SimulatedNight.Kind.WARM, 400, 1).run())
+                        .mapToDouble(night -> night.seconds() / night.workAndPathSeconds())
+                        .average()
+                        .orElseThrow())
+                .isLessThan(2.4);
     }
 
     @Test

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** {@code -Dsimulation.first=SEED -Dsimulation.seeds=N} replays a failure, or tries more seeds. */
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
-    private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 1_200);
     private static final int MANY_NODES = 72;
 
     /** In how many of a hundred runs each feature must be reached, which is about half of what is seen. */

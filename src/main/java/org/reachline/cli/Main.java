@@ -58,7 +58,7 @@ public final class Main {
     }
 
     /** Runs one command line and returns its exit code. */
-    static int run(PrintWriter out, PrintWriter err, String... arguments) {
+    public static int run(PrintWriter out, PrintWriter err, String... arguments) {
         try {
             int exitCode = parser(arguments)
                     .setOut(out)

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.audit.Breach.Promise;
 
 /** Judges each reply by itself, against the answers of a local check without reuse. */
 final class AnswerRules {
-    private static final List<String> VERDICT_FIELDS = List.of("states", "edges", "deadlock", "configurations");
+    private static final List<String> VERDICT_FIELDS =
+            List.of("states", "edges", "deadlock", "configurations", "properties");
 
     private final Workload workload;
     private final Set<String> cancelledJobs;
@@ -66,6 +68,10 @@ final class AnswerRules {
     private void compare(Exchange exchange, JsonNode expected) {
         JsonNode parts = exchange.reply().path("configurations");
         compareFields(exchange, exchange.reply(), expected);
+        if (!judgements(exchange.reply()).equals(judgements(expected))) {
+            breaches.add(Breach.of(
+                    Promise.RIGHT_ANSWER, exchange, judgements(exchange.reply()) + ", not " + judgements(expected)));
+        }
         if (parts.size() != expected.path("configurations").size()) {
             breaches.add(Breach.of(Promise.RIGHT_ANSWER, exchange, parts.size() + " configurations"));
             return;
@@ -100,6 +106,19 @@ final class AnswerRules {
                                         expected.path(field))));
             }
         }
+    }
+
+    /** Returns what holds of the whole model: its properties, and its warnings, such as of transitions that never fire. */
+    private static List<String> judgements(JsonNode result) {
+        return Stream.concat(
+                        result.path("properties")
+                                .valueStream()
+                                .map(property -> property.path("name") + " " + property.path("holds")),
+                        result.path("warnings")
+                                .valueStream()
+                                .map(warning -> warning.path("message").asText()))
+                .sorted()
+                .toList();
     }
 
     private static List<String> claims(JsonNode part) {

@@ -63,6 +63,11 @@ class AuditTest {
     }
 
     @Test
+    void aMissingPropertyIsCaught() {
+        assertCaught(Promise.RIGHT_ANSWER, withReply(reply -> reply.without("properties")));
+    }
+
+    @Test
     void aVerdictOnPartialWorkIsCaught() {
         assertCaught(Promise.NO_PARTIAL_VERDICT, withReply(reply -> reply.put("status", "running")));
     }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 
 /** One audit, whose record, logs and traces lie in one folder. */
 record Trial(Command reachline, Workload workload, Path folder, long seed) {
@@ -57,9 +56,7 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
 
     Verdict judge(List<Exchange> record, List<Command> furtherReplayers)
             throws IOException, InterruptedException, ExecutionException {
-        List<Command> replayers = Stream.concat(Stream.of(reachline.with("replay")), furtherReplayers.stream())
-                .toList();
-        return Verdict.of(workload, record, replayers, folder.resolve("traces"));
+        return Verdict.of(workload, record, furtherReplayers, folder.resolve("traces"));
     }
 
     private Path recordFile() {

@@ -17,11 +17,11 @@ record Verdict(
         Map<String, Long> resumedJobs,
         int requests,
         int counterexamples) {
-    static Verdict of(Workload workload, List<Exchange> record, List<Command> replayers, Path traces)
+    static Verdict of(Workload workload, List<Exchange> record, List<Command> furtherReplayers, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         var breaches = new LinkedHashSet<>(AnswerRules.check(workload, record));
         breaches.addAll(HistoryRules.check(record));
-        breaches.addAll(Replays.check(workload, record, replayers, traces));
+        breaches.addAll(Replays.check(workload, record, furtherReplayers, traces));
         Collection<Exchange> ends = record.stream()
                 .filter(Exchange::showsEnd)
                 .collect(Collectors.toMap(Exchange::job, end -> end, (first, _) -> first))

@@ -8,6 +8,7 @@ import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.State;
+import org.reachline.model.Switch;
 import org.reachline.semantics.Net;
 import org.reachline.semantics.Nets;
 import org.reachline.task.NoVerdictException;
@@ -59,7 +60,7 @@ final class WidestRanges {
                 see(state);
                 budget.spend(state.marking().length);
                 List<Edge> edges = interpreter.firstEdges(state, EDGES_PER_STEP).stream()
-                        .filter(edge -> edge.target().configuration() < nets.size())
+                        .filter(edge -> edge.target().configuration() != Switch.OUTSIDE)
                         .toList();
                 state = edges.isEmpty()
                         ? start

@@ -60,13 +60,22 @@ public abstract class Actor {
             long restNanos = ended ? ENDED : advance();
             return ended ? ENDED : restNanos;
         } catch (RuntimeException | Error e) {
-            Message.Failure failure = Message.Failure.of(e);
-            if (failure.defect()) {
-                LOG.error("an exploration failed", e);
+            try {
+                failBecause(e);
+            } catch (RuntimeException | Error second) {
+                // A thread that dies takes its whole node with it.
+                failBecause(second);
             }
-            fail(failure);
             return ended ? ENDED : 0;
         }
+    }
+
+    private void failBecause(Throwable cause) {
+        Message.Failure failure = Message.Failure.of(cause);
+        if (failure.defect()) {
+            LOG.error("an exploration failed", cause);
+        }
+        fail(failure);
     }
 
     /** Marks the actor as ended: it will be given nothing more to do. */
@@ -79,6 +88,6 @@ public abstract class Actor {
     /** Does what no message prompts, and returns the nanoseconds until more is due. */
     protected abstract long advance();
 
-    /** Deals with a failure of its own work. It throws nothing. */
+    /** Deals with a failure of its own work. If that throws, it is called once more, and must then give up. */
     protected abstract void fail(Message.Failure failure);
 }

@@ -13,6 +13,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <build.folder>${project.basedir}/target</build.folder>
     <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.flags>
+    <!-- Many tests only wait for timeouts, so two JVMs pay even on two cores. -->
+    <forkCount>2</forkCount>
   </properties>
 
   <dependencyManagement>

@@ -27,8 +27,8 @@ public final class MarkingStore {
     /** In the field {@link #LAYOUT}: the marking is listed in {@link #withYoungSets}. */
     private static final int LISTED = 1 << 31;
 
-    /** A collection returns to the listed markings, which is cheap while they are still in the processor's cache. */
-    private static final int MOST_LISTED = 1 << 14;
+    /** Few young nodes may be shared by very many markings, so the list of those has a limit of its own. */
+    private static final int MOST_LISTED = 1 << 18;
 
     private final SetGraph graph;
     private final ClockSets sets;

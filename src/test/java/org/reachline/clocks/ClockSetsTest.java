@@ -208,7 +208,9 @@ class ClockSetsTest {
             List<Set<List<Long>>> expected = new ArrayList<>();
             List<Integer> roots = new ArrayList<>();
             for (int round = 0; round < 3; round++) {
-                for (int added = plain.random.nextInt(1, 12); added > 0; added--) {
+                // Now and then, more nodes survive than the collector moves at once.
+                int count = plain.random.nextInt(40) == 0 ? 400 : plain.random.nextInt(1, 12);
+                for (int added = 0; added < count; added++) {
                     expected.add(plain.vectors());
                     roots.add(plain.diagram(expected.getLast()));
                 }

@@ -15,7 +15,7 @@ that the library's own source or Javadoc was read, and "run" that the product wa
 | What Ratis counts as flushed has been synced | At a start it counts all that it reads, and it syncs no file that it truncates | A power cut soon after either could make a member set its copy aside, also a sole one | `LogFiles.inspect`, `TableMachine.flush` |
 | Ratis ignores a deposed leader | It refuses the snapshot, but takes over the members that come with it | A late snapshot could undo a change of members | `RaftGate.install` |
 | An atomic rename replaces only a file's content | The file gets the writer as its owner, and a link is replaced | After `sudo reachline catalog ...`, a node could not read its connection file | `ClusterFile.write` |
-| Only labels that are read have a size limit | Woodstox also limits ignored texts and comments to 1,048,576 characters, and attributes to 524,288 | A net with a large embedded image is refused, with the cause | The limits are in `docs/pnml.md` |
+| Only labels that are read have a size limit | Woodstox also limits ignored texts and comments to 1,048,576 characters, and attributes to 524,288 | A net with a large embedded image is refused, with the cause | The limits are in `docs/language.md#pnml` |
 
 ## Assumptions that hold
 

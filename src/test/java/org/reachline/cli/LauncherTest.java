@@ -153,7 +153,7 @@ class LauncherTest {
                 .doesNotContain(ClusterFile.read(clusterFile()).credentials().secret());
     }
 
-    /** Follows "Backups" in docs/catalog.md. */
+    /** Follows "Backups" in docs/operations.md. */
     @Test
     void aBackupOfOneMemberRestoresTheWholeCluster() throws Exception {
         Object[] up = {"cluster", "up", "--nodes", 3, "--threads", 1, "--data", "restored"};

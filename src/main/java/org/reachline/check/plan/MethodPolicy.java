@@ -46,12 +46,14 @@ final class MethodPolicy {
     private static final double UNTIMED_STATES_PER_MILLI = 2_000;
 
     private final double typicalStatesPerMilli;
+    private final double groupMargin;
     private final long headStartMillis;
     private final long expectedSearchMillis;
 
     /** {@code timed} tells whether the task has clocks, so that a search handles many states at a time. */
     MethodPolicy(boolean timed, Optional<Forecast> forecast) {
         typicalStatesPerMilli = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
+        groupMargin = timed ? MARGIN : 1;
         headStartMillis = forecast.map(past -> past.composed() ? TRIAL_MILLIS + tolerated(past) : 0)
                 .orElse(TRIAL_MILLIS);
         expectedSearchMillis = forecast.filter(past -> !past.composed())
@@ -68,7 +70,8 @@ final class MethodPolicy {
     boolean compositionLeadsGroups(Standing standing) {
         double speedup = Math.clamp(
                 GROUP_SPEEDUP_PER_MILLI * standing.composedMillis(), LEAST_GROUP_SPEEDUP, MOST_GROUP_SPEEDUP);
-        return standing.composedMillis() < Math.max((double) millisAlone(), searchMillis(standing) / speedup);
+        return standing.composedMillis()
+                < Math.max((double) millisAlone(), searchMillis(standing) / speedup / groupMargin);
     }
 
     /** Whether the search should leave one of some cores to composition. */
@@ -96,8 +99,14 @@ final class MethodPolicy {
         return Math.min(headStartMillis, MOST_MILLIS_ALONE_BY_FORECAST);
     }
 
-    /** Returns the time that a search on one core needs for the states that composition knows of. */
+    /**
+     * Returns the time that a search on one core needs for the states that composition knows of, or 0 while a forecast
+     * holds that the search wins.
+     */
     private double searchMillis(Standing standing) {
+        if (standing.searchedMillis() < expectedSearchMillis) {
+            return 0;
+        }
         double priorMillis = PRIOR_MILLIS * Math.exp(-standing.searchedMillis() / PRIOR_FADING_MILLIS);
         double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * priorMillis + 1)
                 / (standing.searchedMillis() + priorMillis);

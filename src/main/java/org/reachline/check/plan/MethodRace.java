@@ -39,7 +39,12 @@ final class MethodRace implements Budget {
     private static final int LAST_CHANCE_FACTOR = 4;
 
     private static final long LEAST_LAST_CHANCE_MILLIS = 2_000;
-    private static final long MOST_LAST_CHANCE_MILLIS = TimeUnit.MINUTES.toMillis(10);
+    private static final long MOST_LAST_CHANCE_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+    /** Composition has stalled once it has found no more states for this long, and for some times as long as it took. */
+    private static final long LEAST_STALL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private static final int STALL_FACTOR = 3;
 
     /** The failures of a search that need not be those of a composition. */
     private static final Set<Reason> LACKS_OF_ROOM = Set.of(Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET);
@@ -52,6 +57,7 @@ final class MethodRace implements Budget {
     private final List<ComponentUse> components = new ArrayList<>();
     private long composedNanos;
     private long knownStates;
+    private long grownAtNanos;
     private long nextSparingMillis;
     private int sparingCores;
     private boolean outrun;
@@ -85,7 +91,9 @@ final class MethodRace implements Budget {
     @Override
     public void poll(long statesKnown) {
         composedNanos += lapNanos.getAsLong();
-        knownStates = Math.min(statesKnown, maxStates);
+        long known = Math.min(statesKnown, maxStates);
+        grownAtNanos = known > knownStates ? composedNanos : grownAtNanos;
+        knownStates = known;
         while (true) {
             run.throwIfCancelled();
             Standing standing = standing();
@@ -95,7 +103,7 @@ final class MethodRace implements Budget {
             }
             int cores = run.cores();
             steerSearch(standing, cores);
-            if (policy.mayCompose(standing, cores)) {
+            if (!searchIsTracing() && policy.mayCompose(standing, cores)) {
                 return;
             }
             awaitSearchBriefly();
@@ -107,16 +115,28 @@ final class MethodRace implements Budget {
         components.add(use);
     }
 
+    /** A composition that has long found no more states promises nothing, and neither does one that a search has passed. */
     private Standing standing() {
         Progress search = run.searchProgress();
         searchCost.observe(search, run.cores());
+        boolean stalled = composedNanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
         return new Standing(
-                TimeUnit.NANOSECONDS.toMillis(composedNanos), knownStates, search.cpuMillis(), search.states());
+                TimeUnit.NANOSECONDS.toMillis(composedNanos),
+                stalled || searchIsTracing() ? 0 : knownStates,
+                search.cpuMillis(),
+                search.states());
+    }
+
+    /** The search then has all its counts, and needs the core that composes for its paths. */
+    private boolean searchIsTracing() {
+        return run.exploring()
+                && !run.explore().outcome().isDone()
+                && run.searchProgress().phase() == Progress.Phase.TRACING;
     }
 
     private void steerSearch(Standing standing, int cores) {
         run.showComposition(standing.composedMillis(), policy.compositionLeadsGroups(standing));
-        boolean maySearch = policy.maySearch(standing, cores);
+        boolean maySearch = searchIsTracing() || policy.maySearch(standing, cores);
         if (maySearch || run.exploring()) {
             long millis = standing.composedMillis() + standing.searchedMillis() / Math.max(1, cores);
             if (millis >= nextSparingMillis || cores != sparingCores) {

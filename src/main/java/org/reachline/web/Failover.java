@@ -1,6 +1,10 @@
 package org.reachline.web;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -11,10 +15,17 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.UnavailableException;
@@ -22,10 +33,14 @@ import org.reachline.transport.Peer;
 
 /**
  * Repeats a request on one catalog member after another until one serves it, so every request must be safe to repeat.
- * A member that is dead, silent or cut off from the leader is passed over. Thread-safe.
+ * A member that is dead, silent or cut off from the leader is passed over, and is asked last from then on. The others
+ * take turns to be asked first, since one member alone would be slow to take in a night's models. Thread-safe.
  */
 final class Failover implements AutoCloseable {
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A short command needs only one connection, and meets a silent member only if that is the first. */
+    private static final int REQUESTS_PER_TURN = 6;
 
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration PAUSE = Duration.ofMillis(200);
@@ -34,7 +49,8 @@ final class Failover implements AutoCloseable {
     private final ClusterFile cluster;
     private final Patience patience;
     private final HttpClient http;
-    private volatile int preferred;
+    private final Set<Peer> failed = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger requests = new AtomicInteger();
 
     Failover(ClusterFile cluster, Patience patience) {
         this.cluster = cluster;
@@ -62,29 +78,27 @@ final class Failover implements AutoCloseable {
      */
     HttpResponse<byte[]> send(String path, byte @Nullable [] body, Duration wait) {
         long startNanos = patience.nowNanos();
-        List<Peer> members = cluster.catalog();
-        int[] timeouts = new int[members.size()];
+        Multiset<Peer> timeouts = HashMultiset.create();
         while (true) {
             SortedMap<String, String> causes = new TreeMap<>();
-            int first = preferred;
-            for (int tried = 0; tried < members.size(); tried++) {
-                int index = (first + tried) % members.size();
-                Peer member = members.get(index);
+            for (Peer member : nextOrder()) {
                 try {
-                    Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts[index], MOST_DOUBLINGS));
+                    Duration timeout =
+                            FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts.count(member), MOST_DOUBLINGS));
                     HttpResponse<byte[]> response = sendTo(member, path, body, wait, timeout);
-                    preferred = index;
+                    failed.remove(member);
                     patience.served();
                     return response;
                 } catch (TimeoutException e) {
                     // A busy member looks like a paused one, so it gets longer next time.
-                    timeouts[index]++;
+                    timeouts.add(member);
                     causes.put(member.name(), "no answer");
                 } catch (IOException e) {
                     causes.put(
                             member.name(),
                             e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
                 }
+                failed.add(member);
             }
             if (patience.isExhausted(startNanos)) {
                 throw new UnavailableException("the cluster is unreachable: "
@@ -97,6 +111,15 @@ final class Failover implements AutoCloseable {
     @Override
     public void close() {
         http.shutdownNow();
+    }
+
+    private List<Peer> nextOrder() {
+        Map<Boolean, List<Peer>> byFailure =
+                cluster.catalog().stream().collect(Collectors.partitioningBy(failed::contains));
+        List<Peer> order = new ArrayList<>(requireNonNull(byFailure.get(false)));
+        Collections.rotate(order, -(requests.getAndIncrement() / REQUESTS_PER_TURN));
+        order.addAll(requireNonNull(byFailure.get(true)));
+        return order;
     }
 
     private HttpResponse<byte[]> sendTo(

@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
 import org.reachline.shard.Sighting;
 import org.reachline.symbolic.MarkingKeys;
 import org.reachline.symbolic.MarkingStore;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -27,6 +30,9 @@ final class SearchOrder {
     private static final int FRONTIER_BEFORE_GUIDANCE = 4_000;
     private static final int BYTES_PER_ENTRY = 32;
     private static final int ORDERS = 3;
+
+    /** Only the places that an invariant reads must become as in the sighted marking, so their tokens count more. */
+    private static final int FOCUS_WEIGHT = 30;
 
     /** Markings that have only a new pair of facts rank this much further back. */
     private static final int NEW_PAIR_PENALTY = Integer.MAX_VALUE / 4;
@@ -45,6 +51,7 @@ final class SearchOrder {
     private final IntArrayList goalKey = new IntArrayList();
     private final IntArrayList key = new IntArrayList();
     private @Nullable Sighting guide;
+    private int[] focus = {};
     private long turns;
     private long guidedSince;
 
@@ -91,6 +98,7 @@ final class SearchOrder {
         guide = goal;
         guidedSince = turns;
         keys.pack(goal.goal().configuration(), goal.marking(), goalKey);
+        focus = focusOf(goal.goal());
         byDistance.clear();
         byNovelty.clear();
         novelty.forget();
@@ -104,7 +112,7 @@ final class SearchOrder {
 
     /** Each expansion counts as distance, so that no marking near the goal is expanded for ever. */
     private void addGuided(int marking, IntArrayList itsKey, IntArrayList predecessor) {
-        int distance = keys.distance(itsKey, goalKey);
+        int distance = keys.distance(itsKey, goalKey) + FOCUS_WEIGHT * distanceInFocus(itsKey);
         int rank = distance + expansions.getInt(markings.tag(marking));
         enqueue(byDistance, rank, marking);
         switch (novelty.rate(itsKey, predecessor, distance)) {
@@ -112,6 +120,26 @@ final class SearchOrder {
             case NEW_PAIR -> enqueue(byNovelty, rank + NEW_PAIR_PENALTY, marking);
             case NOTHING_NEW -> {}
         }
+    }
+
+    private int distanceInFocus(IntArrayList itsKey) {
+        long distance = 0;
+        for (int index = 0; index < focus.length && itsKey.getInt(0) == goalKey.getInt(0); index++) {
+            distance += Math.abs(keys.tokens(itsKey, focus[index]) - keys.tokens(goalKey, focus[index]));
+        }
+        return (int) Math.min(distance, Short.MAX_VALUE);
+    }
+
+    /** Returns the positions of the places that a violated invariant reads. */
+    private int[] focusOf(Goal goal) {
+        if (goal.kind() != Goal.Kind.INVARIANT) {
+            return new int[0];
+        }
+        Configuration configuration =
+                keys.nets().task().model().configurations().get(goal.configuration());
+        Formula read = configuration.invariants().get(goal.index()).formula();
+        int[] positions = keys.order().positions(goal.configuration());
+        return read.places().distinct().mapToInt(place -> positions[place]).toArray();
     }
 
     private static void enqueue(NavigableMap<Integer, IntArrayFIFOQueue> queues, int rank, int marking) {

@@ -22,6 +22,9 @@ final class MethodPolicy {
     /** Composition must be this much faster to lead: it also counts moments of waiting, and has edges and paths to do. */
     private static final double MARGIN = 5;
 
+    /** And this much more so while a forecast holds that the search wins: pausing a group scatters it. */
+    private static final double MARGIN_AGAINST_FORECAST = 20;
+
     /** What a search gains from the cores that a task may get: 32 at first, and hundreds once it has lasted. */
     private static final double LEAST_GROUP_SPEEDUP = 10;
 
@@ -68,10 +71,12 @@ final class MethodPolicy {
 
     /** Whether it promises to answer before a search on many cores too, so that the task has no use for them. */
     boolean compositionLeadsGroups(Standing standing) {
-        double speedup = Math.clamp(
-                GROUP_SPEEDUP_PER_MILLI * standing.composedMillis(), LEAST_GROUP_SPEEDUP, MOST_GROUP_SPEEDUP);
-        return standing.composedMillis()
-                < Math.max((double) millisAlone(), searchMillis(standing) / speedup / groupMargin);
+        return leadsGroups(standing, groupMargin);
+    }
+
+    /** The same without a margin, for a search that would have to start again on more nodes. */
+    boolean compositionLeadsRetry(Standing standing) {
+        return leadsGroups(standing, 1);
     }
 
     /** Whether the search should leave one of some cores to composition. */
@@ -95,22 +100,23 @@ final class MethodPolicy {
         return !behind || share > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
     }
 
+    private boolean leadsGroups(Standing standing, double margin) {
+        double speedup = Math.clamp(
+                GROUP_SPEEDUP_PER_MILLI * standing.composedMillis(), LEAST_GROUP_SPEEDUP, MOST_GROUP_SPEEDUP);
+        return standing.composedMillis() < Math.max((double) millisAlone(), searchMillis(standing) / speedup / margin);
+    }
+
     private long millisAlone() {
         return Math.min(headStartMillis, MOST_MILLIS_ALONE_BY_FORECAST);
     }
 
-    /**
-     * Returns the time that a search on one core needs for the states that composition knows of, or 0 while a forecast
-     * holds that the search wins.
-     */
+    /** Returns the time that a search on one core needs for the states that composition knows of. */
     private double searchMillis(Standing standing) {
-        if (standing.searchedMillis() < expectedSearchMillis) {
-            return 0;
-        }
         double priorMillis = PRIOR_MILLIS * Math.exp(-standing.searchedMillis() / PRIOR_FADING_MILLIS);
         double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * priorMillis + 1)
                 / (standing.searchedMillis() + priorMillis);
-        return standing.knownStates() / statesPerMilli;
+        double margin = standing.searchedMillis() < expectedSearchMillis ? MARGIN_AGAINST_FORECAST : 1;
+        return standing.knownStates() / statesPerMilli / margin;
     }
 
     private static long tolerated(Forecast past) {

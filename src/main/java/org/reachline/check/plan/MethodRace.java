@@ -155,7 +155,7 @@ final class MethodRace implements Budget {
                 && search.exceptionNow() instanceof NoVerdictException failure
                 && LACKS_OF_ROOM.contains(failure.reason())) {
             run.showComposition(standing.composedMillis(), true);
-            if (policy.compositionLeadsGroups(standing)) {
+            if (policy.compositionLeadsRetry(standing)) {
                 return;
             }
             run.outOfRoom().complete(failure);

@@ -69,6 +69,16 @@ trial of 0.9 s takes longer than that on a busy machine, and both methods' code 
 Starting the search after 0.4 s where a task already has several cores gained about 0.2 s on the chain, and nothing
 measurable on `fifo_8` or `furnace_7`. It cost `safety_8` 1.4 s of processor time, and was dropped.
 
+## What the first night on 400 machines showed
+
+Composition counts moments of waiting, and a search is slow in its first seconds. So on the largest transfer lines the
+policy took the search for 650 s of work where it was 85, and let composition lead. The paused search gave up its group,
+regained it, and lost it again, for 20 to 25 s in each such task. No test on one machine had shown this.
+
+Composition now needs its fivefold margin against a group too, and 20 times more while a forecast says that the search
+wins. Obeying such a forecast outright was tried first; a wrong one then cost 105 s for 5. Composition also rests while
+the search looks for paths: the two had shared one core for over a minute.
+
 ## A guard that paid
 
 A composition's witnesses are replayed before its outcome is stored, and a failure hands the task to exploration. An

@@ -31,6 +31,18 @@ The first two differ by one case that was near the limit. The first mostly neede
 Guiding from 10,000 additions on made some plants' traces longer (`safety_7`: 144 steps for 121). So guidance now starts
 early only if the frontier has 4,000 markings.
 
+## The places that an invariant reads
+
+One revision of a full night fills all buffers of a transfer line only after 247 moves. Its path was the last thing that
+the night waited for. Only the invariant's places must become as in the sighted marking, so they now weigh more.
+
+| Weight | 0 | 4 | 10 | **30** |
+|---|---|---|---|---|
+| Visits | 208,000 | 117,000 | 131,000 | 102,000 |
+
+That is one model, and the weight was chosen on it. Counting a marking's expansions four times gave 50,000 with this
+weight but 151,000 with a weight of 4, which looked like chance, and was left out.
+
 ## What is left
 
 The deep markings of GPPP-PT-C0001N0000000100 and SatelliteMemory-PT-X01000Y0032 were not reached, and that of

@@ -1,7 +1,7 @@
 package org.reachline.check;
 
-import java.util.Arrays;
 import org.reachline.canonical.CanonicalTask;
+import org.reachline.encoding.PackedGraphs;
 import org.reachline.shard.StateSpace;
 import org.reachline.shard.StateSpaces;
 import org.reachline.shard.packed.PackedSpace;
@@ -13,9 +13,6 @@ public final class TaskSpaces implements StateSpaces {
     @Override
     public StateSpace open(byte[] task) {
         Task decoded = CanonicalTask.decode(task);
-        boolean timed = decoded.model().configurations().stream()
-                .flatMapToLong(configuration -> Arrays.stream(configuration.clockStops()))
-                .anyMatch(stop -> stop > 0);
-        return timed || decoded.model().hasAnytimeOrUrgent() ? new ClockSetSpace(decoded) : new PackedSpace(decoded);
+        return PackedGraphs.canPack(decoded) ? new PackedSpace(decoded) : new ClockSetSpace(decoded);
     }
 }

@@ -51,6 +51,14 @@ public final class PackedGraphs implements StateGraphs {
         parts = new PartGraphs(nets, store);
     }
 
+    /** Whether a task has no clocks, anytime transitions or urgent switches. */
+    public static boolean canPack(Task task) {
+        return !task.model().hasAnytimeOrUrgent()
+                && task.model().configurations().stream()
+                        .flatMapToLong(configuration -> Arrays.stream(configuration.clockStops()))
+                        .allMatch(stop -> stop == 0);
+    }
+
     @Override
     public byte[] chooseEncoding() {
         List<State> entries = nets.task().entries().stream().map(nets::declared).toList();

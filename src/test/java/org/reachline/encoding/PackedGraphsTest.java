@@ -5,19 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.graph.Expander;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
-import org.reachline.graph.Tally;
 import org.reachline.semantics.Nets;
 import org.reachline.store.Store;
 import org.reachline.task.NoVerdictException;
@@ -25,8 +21,8 @@ import org.reachline.task.Task;
 
 class PackedGraphsTest {
     @Test
-    void aTimedLineTakesAFewBitsAStationAndEmitsFewOfItsEdges() {
-        Task task = Samples.task(Samples.line(3, 1, ""));
+    void aLineTakesAFewBitsAStationAndEmitsFewOfItsEdges() {
+        Task task = Samples.task(Samples.line(3));
         StateGraph graph = open(task, Store.NONE);
         GraphSearch search = GraphSearch.run(task, graph, 1);
 
@@ -52,23 +48,18 @@ class PackedGraphsTest {
                 .isEqualTo(20 * 2);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "timing earliest", "firing concurrent"})
-    void timersInMillisecondsCostNoMoreBitsThanInSeconds(String rule) {
-        Task task = Samples.task(Samples.line(2, 7, rule));
+    @Test
+    void aLineThatFiresConcurrentlyAgrees() {
+        Task task = Samples.task(Samples.line(2) + "firing concurrent");
 
-        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, rule);
-        assertThat(open(Samples.task(Samples.line(3, 100_000, rule)), Store.NONE)
-                        .stateBits())
-                .isEqualTo(
-                        open(Samples.task(Samples.line(3, 1, rule)), Store.NONE).stateBits());
+        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, "concurrent");
     }
 
     @Test
-    void aSwitchThatKeepsClocksSeesEveryUnitOfTime() {
-        Task task = Samples.task(Samples.line(1, 4, "switch again : Line -> Line when s2.busy keep s1"));
+    void aSwitchCarriesTheKeptParts() {
+        Task task = Samples.task(Samples.line(2) + "switch again : Line -> Line when s3.busy keep s1");
 
-        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, "kept clocks");
+        GraphSearch.run(task, open(task, Store.NONE), 1).assertAgreesWithInterpreter(task, "kept parts");
     }
 
     @Test
@@ -85,19 +76,8 @@ class PackedGraphsTest {
     }
 
     @Test
-    void idleTimeIsJumpedOver() {
-        Task task = Samples.task(Samples.net("""
-                place a = 1, b = 1, c, d
-                transition slow : a[2147483647, inf] -> c
-                transition slower : b[2147483646, 2147483647] -> d"""));
-        Tally tally = GraphSearch.run(task, open(task, Store.NONE), 1).tallies().getFirst();
-
-        assertThat(List.of(tally.states(), tally.edges())).containsExactly(5L, 6L);
-    }
-
-    @Test
     void storedSpacesGiveTheSamePackedStatesAsFreshOnes() {
-        Task task = Samples.task(Samples.line(5, 1, "").replace("Station(2, 2)", "Station(700, 31)"));
+        Task task = Samples.task(Samples.line(2).replace("waiting = 1", "waiting = 700"));
         Map<ByteBuffer, byte[]> entries = new ConcurrentHashMap<>();
         Store store = new Store() {
             @Override
@@ -130,8 +110,8 @@ class PackedGraphsTest {
                   output event out = lend
                   output event in = restore
                   place free = 300, lent
-                  transition lend : free[1, 2] -> lent
-                  transition restore : lent[2, 3] -> free
+                  transition lend : free -> lent
+                  transition restore : lent -> free
                 }
                 configuration C {
                   instance pool : Pool instance counter : Counter
@@ -146,8 +126,12 @@ class PackedGraphsTest {
     }
 
     @Test
-    void aStateWithBillionsOfEdgesIsRefused() {
-        Task task = Samples.task(Samples.net("place a = 1, b transition go : a[0, 2000000000] -> b"));
+    void aStateWithTooManyEdgesIsRefused() {
+        StringBuilder net = new StringBuilder("place a0 = 1, a1 = 1, a2 = 1");
+        for (int rival = 0; rival < 3 * 260; rival++) {
+            net.append(" transition t%d : a%d ->".formatted(rival, rival % 3));
+        }
+        Task task = Samples.task(Samples.net(net.toString()) + " firing concurrent");
 
         assertThatThrownBy(() -> GraphSearch.run(task, open(task, Store.NONE), 1))
                 .isInstanceOf(NoVerdictException.class)

@@ -15,7 +15,6 @@ import org.reachline.store.Store;
 import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
-import org.reachline.testing.ScaledModels;
 
 /** Every way to pack a task must agree with the plain interpreter, in whatever order states are expanded. */
 class RandomTasksTest {
@@ -24,27 +23,16 @@ class RandomTasksTest {
     @Test
     void theChosenEncodingAgrees() {
         for (int seed = 0; seed < SEEDS; seed++) {
-            Task task = RandomModels.task(seed);
+            Task task = RandomModels.untimedTask(seed);
             PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
             GraphSearch.run(task, graphs, graphs.chooseEncoding()).assertAgreesWithInterpreter(task, "seed " + seed);
         }
     }
 
     @Test
-    void tasksInACoarserUnitOfTimeAgree() {
-        for (int seed = 0; seed < SEEDS / 2; seed++) {
-            for (Task task : ScaledModels.tasks(seed)) {
-                PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
-                GraphSearch.run(task, graphs, graphs.chooseEncoding())
-                        .assertAgreesWithInterpreter(task, "seed " + seed);
-            }
-        }
-    }
-
-    @Test
     void compactFieldsAgree() {
         for (int seed = 0; seed < SEEDS; seed++) {
-            Task task = RandomModels.task(seed);
+            Task task = RandomModels.untimedTask(seed);
             StateGraph graph = new FieldGraphs(new Nets(task)).compact(widths(task, seed % 2 == 0 ? 0 : 13));
             GraphSearch.run(task, graph, seed).assertAgreesWithInterpreter(task, "seed " + seed);
         }
@@ -66,7 +54,7 @@ class RandomTasksTest {
         int tabled = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             Task task = CanonicalTask.decode(
-                    CanonicalTask.of(RandomModels.task(seed)).bytes());
+                    CanonicalTask.of(RandomModels.untimedTask(seed)).bytes());
             Optional<PartGraphs.Found> found = new PartGraphs(new Nets(task), Store.NONE).find(widths(task, 0));
             if (found.isPresent()) {
                 tabled++;
@@ -79,7 +67,7 @@ class RandomTasksTest {
     @Test
     void encodingsThatStartTooNarrowAreWidened() {
         for (int seed = 0; seed < SEEDS / 5; seed++) {
-            Task task = seed % 2 == 0 ? RandomModels.task(seed) : RandomNets.task(seed);
+            Task task = seed % 2 == 0 ? RandomModels.untimedTask(seed) : RandomNets.task(seed);
             if (PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).isPresent()) {
                 byte[] narrow = new Encoding(Encoding.Kind.PARTS, 0, Widths.exact(new Probe(new Nets(task)))).toBytes();
                 GraphSearch.run(task, new PackedGraphs(task, Store.NONE), narrow)

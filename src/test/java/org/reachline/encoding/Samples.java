@@ -7,8 +7,8 @@ import org.reachline.testing.Models;
 final class Samples {
     private Samples() {}
 
-    /** Returns a chain of two-tool stations whose timers are multiples of a unit, with more text after it. */
-    static String line(int stations, int unit, String rest) {
+    /** Returns a chain of two-tool stations with timers. */
+    static String timedLine(int stations) {
         StringBuilder text = new StringBuilder("""
                 module Tool(cycle) {
                   input event go
@@ -26,7 +26,7 @@ final class Samples {
                   output condition ready = done
                   place empty = 1, working, done
                   transition load : empty -> working when offered
-                  transition end : working[%1$d, inf] -> done when rest1 and rest2
+                  transition end : working[1, inf] -> done when rest1 and rest2
                   transition unload : done -> empty on taken
                 }
                 module Station(first, second) {
@@ -43,8 +43,8 @@ final class Samples {
                   input event taken
                   output condition ready = full
                   place waiting = 1, full
-                  transition arrive : waiting[%1$d, inf] -> full
-                  transition miss : waiting[%1$d, inf] -> waiting
+                  transition arrive : waiting[1, inf] -> full
+                  transition miss : waiting[1, inf] -> waiting
                   transition give : full -> waiting on taken
                 }
                 module Exit {
@@ -52,16 +52,21 @@ final class Samples {
                   output event take = pick
                   place free = 1, busy
                   transition pick : free -> busy when offered
-                  transition drop : busy[%1$d, %1$d] -> free
+                  transition drop : busy[1, 1] -> free
                 }
                 configuration Line { instance s0 : Feeder
-                """.formatted(unit));
+                """);
         for (int index = 1; index <= stations + 1; index++) {
-            String module = index > stations ? "Exit" : "Station(%d, %d)".formatted((index + 1) * unit, 2 * unit);
+            String module = index > stations ? "Exit" : "Station(%d, 2)".formatted(index + 1);
             text.append("instance s%1$d : %3$s connect s%2$d.ready -> s%1$d.offered connect s%1$d.take -> s%2$d.taken\n"
                     .formatted(index, index - 1, module));
         }
-        return text + "}\n" + rest;
+        return text + "}\n";
+    }
+
+    /** Returns the same chain without its timers. */
+    static String line(int stations) {
+        return timedLine(stations).replaceAll("\\[.*?]", "");
     }
 
     /** Returns cells that each move their tokens round three places, and take turns with a shared one. */

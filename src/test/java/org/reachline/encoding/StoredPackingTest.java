@@ -25,20 +25,20 @@ import org.reachline.testing.RandomModels;
 
 /** Checkpoints hold packed states and hints, so packing may change only together with the encoding's version. */
 class StoredPackingTest {
-    private static final Map<Integer, String> DIGEST_OF_VERSION = Map.of(1, "f6ca30e0594e91b60db772c72a7f0d3a");
+    private static final Map<Integer, String> DIGEST_OF_VERSION = Map.of(1, "1c8aee2d6d04eb78d2901c2ca28bd274");
     private static final int STATES = 200;
 
     @Test
     void packingIsThatOfItsVersion() {
         Hasher digest = Hashing.murmur3_128().newHasher();
         for (int seed = 0; seed < 30; seed++) {
-            for (Task task : List.of(RandomModels.task(seed), RandomNets.task(seed))) {
+            for (Task task : List.of(RandomModels.untimedTask(seed), RandomNets.task(seed))) {
                 int[][] widths = RandomTasksTest.widths(task, 13);
                 FieldGraphs fields = new FieldGraphs(new Nets(task));
                 addFirstStates(digest, task, fields.simple(widths));
                 addFirstStates(digest, task, fields.compact(widths));
             }
-            Task task = RandomModels.task(seed);
+            Task task = RandomModels.untimedTask(seed);
             new PartGraphs(new Nets(task), Store.NONE)
                     .find(RandomTasksTest.widths(task, 0))
                     .ifPresent(found -> addFirstStates(digest, task, found.graph()));

@@ -24,7 +24,6 @@ class UnboundedTest {
     @ValueSource(
             strings = {
                 "place heap transition make : -> heap",
-                "place a = 1, b, heap transition go : a[2, 4] -> b transition back : b[3, inf] -> a + heap",
                 "place a = 1, heap transition make : a -> a + 2 * heap transition use : heap -> when heap >= 5",
                 "place a = 1, heap, off transition make : a -> a + heap when not off transition quit : a -> off",
                 "place a = 50000, b, c, heap transition move : a -> b transition arm : 50000 * b -> c transition make : c -> c + heap"
@@ -34,12 +33,22 @@ class UnboundedTest {
     }
 
     @Test
+    void growthThatTakesTimeIsFound() {
+        Task task = Samples.task(Samples.net(
+                "place a = 1, b, heap transition go : a[2, 4] -> b transition back : b[3, inf] -> a + heap"));
+
+        assertThatThrownBy(() -> seekGrowth(task))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("place n.heap ");
+    }
+
+    @Test
     void aCounterAtTheEndOfAHugeLineIsFoundWithoutExploringIt() {
-        String text = Samples.line(9, 1, "")
+        String text = Samples.timedLine(9)
                 .replace("free = 1, busy", "free = 1, busy, made")
                 .replace("] -> free", "] -> free + made");
 
-        assertThatThrownBy(() -> new PackedGraphs(Samples.task(text), Store.NONE).chooseEncoding())
+        assertThatThrownBy(() -> seekGrowth(Samples.task(text)))
                 .isInstanceOf(NoVerdictException.class)
                 .hasMessageContaining("place s10.made ");
     }
@@ -60,18 +69,18 @@ class UnboundedTest {
                   instance d : Lamp(17) instance e : Lamp(19) instance f : Lamp(23)
                 }""");
 
-        assertThatThrownBy(() -> new PackedGraphs(task, Store.NONE).chooseEncoding())
+        assertThatThrownBy(() -> seekGrowth(task))
                 .isInstanceOf(NoVerdictException.class)
                 .hasMessageContaining("place desk.queue ");
     }
 
     @Test
     void anUnrelatedLoopThatStopsTimeAlsoStopsTheGrowth() {
-        assertBounded(Samples.net("""
+        assertNoGrowthIsFound(Samples.net("""
                 place clock = 1, heap, fuse = 1, stuck
                 transition make : clock[2, inf] -> clock + heap
                 transition blow : fuse[80001, inf] -> stuck
-                transition spin : stuck -> stuck"""), 40_002);
+                transition spin : stuck -> stuck"""));
     }
 
     @Test
@@ -91,10 +100,10 @@ class UnboundedTest {
 
     @Test
     void aDueTransitionThatStopsTheGrowthIsRespected() {
-        assertBounded(Samples.net("""
+        assertNoGrowthIsFound(Samples.net("""
                 place clock = 1, heap
                 transition make : clock[1, inf] -> clock + heap
-                transition clear : 20000 * heap ->"""), 20_001);
+                transition clear : 20000 * heap ->"""));
     }
 
     @Test
@@ -140,6 +149,15 @@ class UnboundedTest {
 
     private static void assertBounded(String text, long states) {
         assertThat(explore(text).tallies().getFirst().states()).isEqualTo(states);
+    }
+
+    private static void assertNoGrowthIsFound(String text) {
+        assertThatCode(() -> seekGrowth(Samples.task(text))).doesNotThrowAnyException();
+    }
+
+    private static void seekGrowth(Task task) {
+        Nets nets = new Nets(task);
+        Unboundedness.check(nets, task.entries().stream().map(nets::declared).toList());
     }
 
     private static GraphSearch explore(String text) {

@@ -31,9 +31,13 @@ public final class RandomModels {
 
     /** Returns a model's text, to read, write to disk or edit. */
     public static Draft draft(long seed) {
+        return draft(seed, true);
+    }
+
+    private static Draft draft(long seed, boolean mayBeTimed) {
         Dice dice = new Dice(seed);
         int leastStates = dice.chance(0.8) ? 20 : 1;
-        return Stream.generate(() -> new RandomModels(dice).write())
+        return Stream.generate(() -> new RandomModels(dice).write(mayBeTimed))
                 .filter(draft -> draft.hasStatesBetween(leastStates, STATE_LIMIT))
                 .findFirst()
                 .orElseThrow();
@@ -41,7 +45,15 @@ public final class RandomModels {
 
     /** Returns a task that may have several entries, and switches that lead outside. */
     public static Task task(long seed) {
-        Model model = model(seed);
+        return task(model(seed), seed);
+    }
+
+    /** Likewise, with no clocks. */
+    public static Task untimedTask(long seed) {
+        return task(draft(seed, false).model(), seed);
+    }
+
+    private static Task task(Model model, long seed) {
         Task wide = cut(model, new Dice(~seed));
         return PlainExplorer.tryExplore(wide, STATE_LIMIT).isPresent() ? wide : Task.of(wide.model());
     }
@@ -62,8 +74,8 @@ public final class RandomModels {
                         .toList());
     }
 
-    private Draft write() {
-        RandomModules modules = new RandomModules(dice, dice.chance(0.7));
+    private Draft write(boolean mayBeTimed) {
+        RandomModules modules = new RandomModules(dice, dice.chance(0.7) && mayBeTimed);
         for (int index = 0; index < 4; index++) {
             sections.add(modules.basic("M" + index));
         }

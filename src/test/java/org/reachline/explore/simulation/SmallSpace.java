@@ -19,7 +19,7 @@ import org.reachline.task.Task;
 record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds) implements StateSpace {
     static SmallSpace of(Task task, long bytesPerState, SplittableRandom random) {
         Portions portions = new Portions(2 << random.nextInt(7), 32 << random.nextInt(8));
-        StateSpace real = random.nextInt(3) > 0
+        StateSpace real = random.nextInt(6) == 0 || !PackedGraphs.canPack(task)
                 ? new ClockSetSpace(task, portions)
                 : new PackedSpace(
                         task,

@@ -1,5 +1,7 @@
 package org.reachline.encoding;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -9,12 +11,10 @@ import org.reachline.encoding.part.PartGraphs;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
-import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.semantics.Nets;
 import org.reachline.store.Store;
 import org.reachline.task.Task;
-import org.reachline.task.TimeScale;
 
 /**
  * Makes the packed state graph of one task. Thread-safe.
@@ -26,14 +26,9 @@ public final class PackedGraphs implements StateGraphs {
     // Work for a probe, in places copied.
     private static final long CENSUS_WORK = 200_000;
 
-    /** Listing one local state for a table takes about as long as this much probing. */
-    private static final long WORK_PER_LOCAL_STATE = 300;
-
     /** A census keeps its states, so its work bounds its memory. */
     private static final long MAX_CENSUS_WORK = 5_000_000;
 
-    private final Model model;
-    private final TimeScale scale;
     private final Nets nets;
     private final FieldGraphs fields;
     private final PartGraphs parts;
@@ -43,10 +38,10 @@ public final class PackedGraphs implements StateGraphs {
 
     private record Tabled(int[][] widths, Optional<PartGraphs.Found> found) {}
 
+    /** Takes only a task that it {@link #canPack}. */
     public PackedGraphs(Task task, Store store) {
-        model = task.model();
-        scale = TimeScale.of(model);
-        nets = new Nets(scale.shrink(task));
+        checkArgument(canPack(task), "the task depends on time");
+        nets = new Nets(task);
         fields = new FieldGraphs(nets);
         parts = new PartGraphs(nets, store);
     }
@@ -63,8 +58,7 @@ public final class PackedGraphs implements StateGraphs {
     public byte[] chooseEncoding() {
         List<State> entries = nets.task().entries().stream().map(nets::declared).toList();
         Probe probe = new Probe(nets);
-        long censusWork = Math.min(CENSUS_WORK + WORK_PER_LOCAL_STATE * parts.leastEffort(), MAX_CENSUS_WORK);
-        if (probe.exhaust(entries, censusWork)) {
+        if (probe.exhaust(entries, CENSUS_WORK)) {
             return new Encoding(Encoding.Kind.SIMPLE_FIELDS, 0, Widths.exact(probe)).toBytes();
         }
         Optional<PartGraphs.Found> tables = tables(Widths.guess(probe));
@@ -85,7 +79,7 @@ public final class PackedGraphs implements StateGraphs {
     public byte[] widen(byte[] bytes, State source) {
         Encoding encoding = Encoding.read(bytes);
         Probe probe = new Probe(nets);
-        List<State> starts = List.of(scale.shrink(source));
+        List<State> starts = List.of(source);
         probe.exhaust(starts, MAX_CENSUS_WORK);
         Unboundedness.roamFar(probe, starts);
         return new Encoding(encoding.kind(), encoding.widenings() + 1, Widths.widen(encoding, probe)).toBytes();
@@ -95,12 +89,11 @@ public final class PackedGraphs implements StateGraphs {
     public StateGraph open(byte[] bytes) {
         Encoding encoding = Encoding.read(bytes);
         int[][] widths = encoding.widths();
-        StateGraph shrunk = switch (encoding.kind()) {
+        return switch (encoding.kind()) {
             case SIMPLE_FIELDS -> fields.simple(widths);
             case COMPACT_FIELDS -> fields.compact(widths);
             case PARTS -> tables(widths).map(PartGraphs.Found::graph).orElseGet(() -> fields.compact(widths));
         };
-        return scale.unit() == 1 ? shrunk : new TranslatedGraph(shrunk, state -> scale.stretch(state, model));
     }
 
     private Optional<PartGraphs.Found> tables(int[][] widths) {

@@ -2,12 +2,10 @@ package org.reachline.semantics;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
@@ -110,11 +108,6 @@ public final class Net {
     /** Returns the value at which a place's clock stops. */
     public long stop(int place) {
         return stops[place];
-    }
-
-    /** Returns the stops of all clocks. */
-    public LongStream stops() {
-        return Arrays.stream(stops);
     }
 
     public int[] spontaneous() {

@@ -9,7 +9,6 @@ import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.model.Transition;
 import org.reachline.task.Task;
 
 /** A task with the indexes that stepping through it needs. Immutable. */
@@ -82,26 +81,12 @@ public final class Nets {
                         .anyMatch(change -> change.guard().holds(marking));
     }
 
-    /** Returns about the most edges that can leave a state of a configuration, at least 1. */
+    /** Returns about the most edges that can leave a state of a configuration without clocks, at least 1. */
     public long roughEdgeLimit(int configuration) {
         Net net = get(configuration);
-        long moments = 1;
-        for (int starter : net.spontaneous()) {
-            for (Transition.Take take : net.transition(starter).takes()) {
-                moments = Math.max(moments, take.hasDeadline() ? take.latest() - take.earliest() + 1 : 1);
-            }
-        }
         int starters = net.spontaneous().length;
         long starts = net.concurrent() ? 1L << Math.min(starters, LIKELY_AT_ONCE) : starters;
-        long edges = 1 + moments * starts;
-        for (int index : switchesFrom(configuration)) {
-            edges += 1
-                    + switchAt(index).kept().stream()
-                            .mapToLong(place -> net.stop(place.source()))
-                            .max()
-                            .orElse(0);
-        }
-        return edges;
+        return 1 + starts + switchesFrom(configuration).size();
     }
 
     /** The switch must stay inside the task. */

@@ -1,12 +1,10 @@
 package org.reachline.task;
 
 import com.google.common.math.LongMath;
-import java.util.Arrays;
 import java.util.List;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
-import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 
@@ -61,21 +59,6 @@ public record TimeScale(long unit) {
                         .map(move -> move.withDelay(move.delay() * unit))
                         .toList(),
                 witness.traceLeftOut());
-    }
-
-    /** Turns a state of the task into one of the shrunk task. */
-    public State shrink(State state) {
-        long[] clocks = Arrays.stream(state.clocks())
-                .map(clock -> Math.ceilDiv(clock, unit))
-                .toArray();
-        return new State(state.configuration(), state.marking(), clocks);
-    }
-
-    /** Turns a state of the shrunk task into one of the task, whose model this is. */
-    public State stretch(State state, Model model) {
-        long[] clocks = model.configurations().get(state.configuration()).clockStops();
-        Arrays.setAll(clocks, place -> Math.min(state.clocks()[place] * unit, clocks[place]));
-        return new State(state.configuration(), state.marking(), clocks);
     }
 
     private Transition shrink(Transition transition) {

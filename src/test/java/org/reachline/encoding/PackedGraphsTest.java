@@ -32,6 +32,13 @@ class PackedGraphsTest {
     }
 
     @Test
+    void aTaskWithClocksIsRefused() {
+        Task task = Samples.task(Samples.timedLine(1));
+
+        assertThatThrownBy(() -> new PackedGraphs(task, Store.NONE)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
     void aNetDropsImpliedPlacesAndEmitsFewOfItsEdges() {
         Task task = Samples.task(Samples.cells(4, 3));
         StateGraph graph = open(task, Store.NONE);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.encoding.kernel.BitLayout;
-import org.reachline.encoding.kernel.Frame;
 import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.kernel.StateBlock;
@@ -12,10 +11,7 @@ import org.reachline.encoding.structure.Basis;
 import org.reachline.model.State;
 import org.reachline.semantics.Net;
 
-/**
- * Packs a configuration's fields in the order given, each followed by one clock if any of its places is timed: at most
- * one of them is marked. Immutable.
- */
+/** Packs a configuration's fields in the order given. Immutable. */
 final class FieldLayout implements BitLayout {
     private final Stored[] fields;
     private final Stored[] fieldsByPlace;
@@ -23,7 +19,7 @@ final class FieldLayout implements BitLayout {
     private final Field.Implied[] implied;
     private final int endBit;
 
-    private record Stored(Field field, Slot tokens, Slot clock) {}
+    private record Stored(Field field, Slot tokens) {}
 
     FieldLayout(Net net, List<Field> order, int firstBit) {
         fields = new Stored[order.size()];
@@ -34,11 +30,7 @@ final class FieldLayout implements BitLayout {
         for (int index = 0; index < fields.length; index++) {
             Field field = order.get(index);
             int[] places = field.places();
-            long stop = 0;
-            for (int place : places) {
-                stop = Math.max(stop, net.stop(place));
-            }
-            fields[index] = new Stored(field, slots.next(field.width()), slots.next(Frame.bitsFor(stop)));
+            fields[index] = new Stored(field, slots.next(field.width()));
             for (int code = 0; code < places.length; code++) {
                 fieldsByPlace[places[code]] = fields[index];
                 codes[places[code]] = code;
@@ -86,24 +78,15 @@ final class FieldLayout implements BitLayout {
     public boolean pack(State state, long[] states, int start) {
         int[] marking = state.marking();
         for (Stored stored : fields) {
-            int place;
             if (stored.field() instanceof Field.Choice choice) {
-                int code = markedIndex(choice.places(), marking);
-                stored.tokens().fill(states, start, code);
-                if (code == choice.places().length) {
-                    continue;
-                }
-                place = choice.places()[code];
+                stored.tokens().fill(states, start, markedIndex(choice.places(), marking));
             } else if (stored.field() instanceof Field.Count count) {
-                place = count.place();
-                if (marking[place] > stored.tokens().mask()) {
+                int tokens = marking[count.place()];
+                if (tokens > stored.tokens().mask()) {
                     return false;
                 }
-                stored.tokens().fill(states, start, marking[place]);
-            } else {
-                place = ((Field.Implied) stored.field()).place();
+                stored.tokens().fill(states, start, tokens);
             }
-            stored.clock().fill(states, start, state.clocks()[place]);
         }
         return true;
     }
@@ -111,23 +94,17 @@ final class FieldLayout implements BitLayout {
     @Override
     public void unpack(long[] states, int start, State state) {
         int[] marking = state.marking();
-        long[] clocks = state.clocks();
         Arrays.fill(marking, 0);
-        Arrays.fill(clocks, 0);
         for (Stored stored : fields) {
             int value = (int) stored.tokens().read(states, start);
-            long clock = stored.clock().read(states, start);
             if (stored.field() instanceof Field.Choice choice && value < choice.places().length) {
                 marking[choice.places()[value]] = 1;
-                clocks[choice.places()[value]] = clock;
             } else if (stored.field() instanceof Field.Count count) {
                 marking[count.place()] = value;
-                clocks[count.place()] = clock;
             }
         }
         for (Field.Implied field : implied) {
             marking[field.place()] = (int) field.equation().tokens(marking);
-            clocks[field.place()] = fieldsByPlace[field.place()].clock().read(states, start);
         }
     }
 

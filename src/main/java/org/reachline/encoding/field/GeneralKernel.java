@@ -39,8 +39,8 @@ final class GeneralKernel implements Kernel {
     }
 
     @Override
-    public int reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
-        return UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
+    public void reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
+        UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
     }
 
     @Override
@@ -54,16 +54,16 @@ final class GeneralKernel implements Kernel {
         int sourceHint = (int) (packed[0] & packing.frame().hintMask());
         int[] edges = block.edges();
         edges[index] = 0;
-        block.horizons()[index] = stepper.visitSteps(source, (wait, transitions, count) -> {
+        stepper.visitSteps(source, (_, transitions, count) -> {
             StateBlock.checkEdges(++edges[index]);
             for (int member = 0; member < count; member++) {
                 fired.set(transitions[member]);
             }
-            int hint = filter.hintFor(sourceHint, wait, transitions[0]);
+            int hint = filter.hintFor(sourceHint, transitions[0]);
             if (hint == StepFilter.SKIP) {
                 return true;
             }
-            stepper.fire(source, wait, transitions, count, target);
+            stepper.fire(source, 0, transitions, count, target);
             if (!packing.append(target, hint, out)) {
                 throw new OutgrownException(packing.unpack(block, index));
             }

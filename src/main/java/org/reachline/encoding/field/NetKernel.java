@@ -55,8 +55,8 @@ final class NetKernel implements Kernel {
     }
 
     @Override
-    public int reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
-        return UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
+    public void reconfigure(int switchIndex, StateBlock block, int index, StateBuffer out) {
+        UnpackedSwitches.reconfigure(packing, switchIndex, block, index, out);
     }
 
     @Override

@@ -10,10 +10,10 @@ interface StepFilter {
     int SKIP = -1;
 
     /** Skips nothing. */
-    StepFilter NONE = (_, _, _) -> 0;
+    StepFilter NONE = (_, _) -> 0;
 
     /** Returns the hint for the result of a step out of a state with this hint, or {@link #SKIP}. */
-    int hintFor(int sourceHint, long wait, int starter);
+    int hintFor(int sourceHint, int starter);
 
     static StepFilter of(Net net, Ranking ranking, int hintBits) {
         Hints hints = new Hints(ranking, hintBits, false);
@@ -21,9 +21,9 @@ interface StepFilter {
         for (int rank = 0; rank < ranking.size(); rank++) {
             ranks[ranking.starter(rank)] = rank;
         }
-        return (sourceHint, wait, starter) -> {
+        return (sourceHint, starter) -> {
             int rank = ranks[starter];
-            boolean skipped = wait == 0 && (hints.skipped(rank / Long.SIZE)[sourceHint] >>> rank & 1) != 0;
+            boolean skipped = (hints.skipped(rank / Long.SIZE)[sourceHint] >>> rank & 1) != 0;
             return skipped ? SKIP : hints.of(rank);
         };
     }

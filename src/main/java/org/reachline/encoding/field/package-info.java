@@ -1,2 +1,2 @@
-/** States packed as bit fields of tokens and clocks, which any model allows. */
+/** States packed as bit fields of tokens, which any model allows. */
 package org.reachline.encoding.field;

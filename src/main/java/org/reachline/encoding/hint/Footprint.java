@@ -58,19 +58,16 @@ public final class Footprint {
         for (int index = cascade.nextSetBit(0); index >= 0; index = cascade.nextSetBit(index + 1)) {
             Transition transition = net.transition(index);
             for (Transition.Take take : transition.takes()) {
-                boolean exact = alone && net.stop(take.place()) == 0;
-                add(take.place(), new Use(true, exact, take.weight(), Use.UNLIMITED, -take.weight()));
+                add(take.place(), new Use(true, alone, take.weight(), Use.UNLIMITED, -take.weight()));
             }
             for (Transition.Put put : transition.puts()) {
-                boolean exact = alone && net.stop(put.place()) == 0;
-                add(put.place(), new Use(true, exact, 0, Use.UNLIMITED, put.weight()));
+                add(put.place(), new Use(true, alone, 0, Use.UNLIMITED, put.weight()));
             }
             for (Transition.Test test : transition.tests()) {
                 if (test.place() != Transition.Test.NO_PLACE) {
-                    boolean exact = alone && net.stop(test.place()) == 0;
                     long least = test.atLeast() ? test.threshold() : 0;
                     long most = test.atLeast() ? Use.UNLIMITED : test.threshold() - 1;
-                    add(test.place(), new Use(false, exact, least, most, 0));
+                    add(test.place(), new Use(false, alone, least, most, 0));
                 }
             }
         }
@@ -92,9 +89,9 @@ public final class Footprint {
         return changes;
     }
 
-    /** Whether its only step never waits, and does nothing but add its {@link #changes()}. */
-    boolean isInstant() {
-        return alone && uses.values().stream().allMatch(use -> use.exact() || !use.writes());
+    /** Whether its only step does nothing but add its {@link #changes()}. */
+    boolean firesAlone() {
+        return alone;
     }
 
     private void add(int place, Use use) {

@@ -13,9 +13,9 @@ import org.reachline.semantics.Nets;
  * Says which steps of a state need not be emitted, given the step that first reached it. Immutable.
  *
  * <p>A step has the rank of the spontaneous transition that starts it, and gives its result the hint of that rank.
- * Suppose that s was first reached from p by waiting d and firing a. A step b that leaves s <em>with no wait</em> may
- * be skipped if it undoes a, so that its result is p. It may also be skipped if rank(b) &lt; rank(a) and the two swap:
- * b can fire in p after waiting d, and then a, with no further wait, leads to the same state.
+ * Suppose that s was first reached from p by firing a. A step b that leaves s may be skipped if it undoes a, so that
+ * its result is p. It may also be skipped if rank(b) &lt; rank(a) and the two swap: b can fire in p, and then a leads
+ * to the same state.
  *
  * <p>No state is lost, in whatever order the search runs. Claim: the result of every step b of every stored state s
  * gets stored. Induct on rank(b) from the top down, and within a rank on the time at which s was stored. If b is
@@ -85,13 +85,13 @@ public final class Hints {
 
     private void findUndoing(Ranking ranking) {
         Map<Map<Integer, Long>, List<Integer>> ranksByChanges = IntStream.range(0, ranks)
-                .filter(rank -> ranking.footprint(rank).isInstant())
+                .filter(rank -> ranking.footprint(rank).firesAlone())
                 .boxed()
                 .collect(Collectors.groupingBy(rank -> ranking.footprint(rank).changes()));
         for (int hint = 1; hint < ranks; hint++) {
             Map<Integer, Long> opposite = ranking.footprint(hint).changes();
             opposite.replaceAll((_, change) -> -change);
-            if (ranking.footprint(hint).isInstant()) {
+            if (ranking.footprint(hint).firesAlone()) {
                 for (int rank : ranksByChanges.getOrDefault(opposite, List.of())) {
                     undoing[rank / Long.SIZE][hint] |= 1L << rank;
                     skipped[rank / Long.SIZE][hint] |= 1L << rank;

@@ -11,7 +11,7 @@ public interface BitLayout {
     /** Sets its bits, which are 0, in the state that starts at {@code states[start]}, and returns whether they fit. */
     boolean pack(State state, long[] states, int start);
 
-    /** Overwrites the arrays of {@code state}. */
+    /** Overwrites the marking of {@code state}. */
     void unpack(long[] states, int start, State state);
 
     /** Adds a multiple of the tokens of a place in each state of a block to that state's sum. */

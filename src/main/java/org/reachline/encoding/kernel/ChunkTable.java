@@ -25,7 +25,7 @@ public record ChunkTable(Slot slot, long[] entries) implements MaskTable {
     }
 
     /** Returns tables whose entries combine to the same value as the terms. Those that change nothing are left out. */
-    public static ChunkTable[] join(List<Term> terms, long identity, LongBinaryOperator combine) {
+    private static ChunkTable[] join(List<Term> terms, long identity, LongBinaryOperator combine) {
         List<ChunkTable> sorted = terms.stream()
                 .map(ChunkTable::tabulate)
                 .filter(table -> !table.isAll(identity))

@@ -103,16 +103,14 @@ final class ConfigurationExpander {
             Switch declaration = nets.switchAt(switchIndex);
             BitSet allowed = formulas.holding(declaration.guard());
             switching.or(allowed);
+            edges += allowed.cardinality();
             if (declaration.target() != Switch.OUTSIDE) {
                 for (int index = allowed.nextSetBit(0); index >= 0; index = allowed.nextSetBit(index + 1)) {
-                    edges += kernel.reconfigure(switchIndex, block, index, out);
+                    kernel.reconfigure(switchIndex, block, index, out);
                 }
-            } else if (!allowed.isEmpty()) {
-                edges += allowed.cardinality();
-                if (!exited.get(switchIndex)) {
-                    exited.set(switchIndex);
-                    report(Goal.Kind.EXIT, switchIndex, allowed.nextSetBit(0));
-                }
+            } else if (!allowed.isEmpty() && !exited.get(switchIndex)) {
+                exited.set(switchIndex);
+                report(Goal.Kind.EXIT, switchIndex, allowed.nextSetBit(0));
             }
         }
         return switching;

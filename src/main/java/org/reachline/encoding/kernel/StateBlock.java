@@ -15,7 +15,6 @@ public final class StateBlock {
     private final long[][] columns;
     private final int[] origins = new int[CAPACITY];
     private final int[] edges = new int[CAPACITY];
-    private final long[] horizons = new long[CAPACITY];
     private final int limit;
     private int size;
 
@@ -34,8 +33,7 @@ public final class StateBlock {
         if (edges > MAX_EDGES) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
-                    "more than " + MAX_EDGES
-                            + " edges leave one state: use narrower windows, coarser time units or fewer concurrent transitions");
+                    "more than " + MAX_EDGES + " edges leave one state: use fewer concurrent transitions");
         }
     }
 
@@ -73,39 +71,16 @@ public final class StateBlock {
         return edges;
     }
 
-    /** Returns, for each state, the wait after which a step is due. It stays 0 for a kernel that knows no time. */
-    public long[] horizons() {
-        return horizons;
-    }
-
     /** Returns, for each state, its index where it came from. */
-    public int[] origins() {
+    int[] origins() {
         return origins;
     }
 
-    /** Takes the states of a block of no more words, each with its index there as its origin. */
+    /** Takes the states of a block of no more words. */
     public void copyFrom(StateBlock other) {
         size = other.size;
         for (int word = 0; word < other.columns.length; word++) {
             System.arraycopy(other.columns[word], 0, columns[word], 0, size);
-        }
-        for (int index = 0; index < size; index++) {
-            origins[index] = index;
-        }
-    }
-
-    /** Keeps only the states of the first {@code count} indexes, which ascend, and their origins. */
-    public void retain(int[] indexes, int count) {
-        if (count < size) {
-            for (long[] column : columns) {
-                for (int index = 0; index < count; index++) {
-                    column[index] = column[indexes[index]];
-                }
-            }
-            for (int index = 0; index < count; index++) {
-                origins[index] = origins[indexes[index]];
-            }
-            size = count;
         }
     }
 

@@ -35,35 +35,35 @@ final class ConcurrentFiring implements Firing {
     }
 
     @Override
-    public void fire(StateBlock moments, long[][] enabled, int[] edges, StateBuffer out) {
-        for (int index = 0; index < moments.size(); index++) {
+    public void fire(StateBlock block, long[][] enabled, StateBuffer out) {
+        int[] edges = block.edges();
+        for (int index = 0; index < block.size(); index++) {
             int count = 0;
             for (int word = 0; word < enabled.length; word++) {
                 for (long rest = enabled[word][index]; rest != 0; rest &= rest - 1) {
                     ranks[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
                 }
             }
-            int origin = moments.origins()[index];
-            edges[origin] += fire(moments, index, count, out);
-            StateBlock.checkEdges(edges[origin]);
+            edges[index] += fire(block, index, count, out);
+            StateBlock.checkEdges(edges[index]);
         }
     }
 
     /** Returns the number of steps. The state itself stands first among the results until they are all made. */
-    private int fire(StateBlock moments, int index, int rankCount, StateBuffer out) {
-        int words = moments.words();
+    private int fire(StateBlock block, int index, int rankCount, StateBuffer out) {
+        int words = block.words();
         int start = out.length();
-        moments.copy(index, out.reserve(words), start);
+        block.copy(index, out.reserve(words), start);
         out.setLength(start + words);
         for (int left = rankCount; left > 0; ) {
-            int length = takeCluster(moments, index, left);
+            int length = takeCluster(block, index, left);
             left -= length / 2;
-            StepMemory.Effect[][] steps = memory.steps(key, length, moments, index);
+            StepMemory.Effect[][] steps = memory.steps(key, length, block, index);
             int end = out.length();
             StateBlock.checkEdges((end - start) / words * (steps.length + 1L) - 1);
             for (StepMemory.Effect[] step : steps) {
                 Arrays.fill(change, 0);
-                memory.apply(step, moments, index, change, 0);
+                memory.apply(step, block, index, change, 0);
                 appendChanged(start, end, out);
             }
         }
@@ -74,7 +74,7 @@ final class ConcurrentFiring implements Firing {
     }
 
     /** Moves the cluster of the first of some ranks into the key, and returns the key's length. */
-    private int takeCluster(StateBlock moments, int index, int rankCount) {
+    private int takeCluster(StateBlock block, int index, int rankCount) {
         long parts = reaches[ranks[0]];
         for (long before = 0; before != parts; ) {
             before = parts;
@@ -91,7 +91,7 @@ final class ConcurrentFiring implements Firing {
                 ranks[kept++] = rank;
             } else {
                 key[length++] = rank;
-                key[length++] = tables.starters()[rank].situations().of(moments, index);
+                key[length++] = tables.starters()[rank].situations().of(block, index);
             }
         }
         return length;

@@ -6,10 +6,9 @@ import org.reachline.graph.StateBuffer;
 /** Fires steps under one firing rule. One thread uses it at a time. */
 interface Firing {
     /**
-     * Appends the results of the steps that leave some states with no wait, and adds their number to the edges of each
-     * state's origin.
+     * Appends the results of the steps that leave the states of a block, and adds their number to each state's edges.
      *
      * @param enabled for each bank and state, the spontaneous transitions that are feasible; it may be overwritten
      */
-    void fire(StateBlock moments, long[][] enabled, int[] edges, StateBuffer out);
+    void fire(StateBlock block, long[][] enabled, StateBuffer out);
 }

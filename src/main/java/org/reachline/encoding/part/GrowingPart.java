@@ -78,7 +78,6 @@ final class GrowingPart {
     /** It is closed. */
     Part finish() {
         Map<List<Integer>, char[]> effects = new HashMap<>();
-        char[] ticks = new char[size()];
         char[][] tables = new char[actions.length()][];
         actions.stream().forEach(number -> {
             Action action = space.action(number);
@@ -86,20 +85,18 @@ final class GrowingPart {
                     .map(component.transitions()::get)
                     .sorted()
                     .toList();
-            tables[number] =
-                    action.kind() == Action.Kind.WAIT ? ticks : effects.computeIfAbsent(fired, _ -> new char[size()]);
+            tables[number] = effects.computeIfAbsent(fired, _ -> new char[size()]);
         });
         List<State> states = new ArrayList<>();
         for (int state = 0; state < size(); state++) {
             states.add(state(state));
-            ticks[state] = (char) state;
             int[] pairs = moves.get(state);
             for (int index = 0; index < pairs.length; index += 2) {
                 int target = pairs[index + 1];
                 tables[pairs[index]][state] = isOverCap(target) ? Part.OUTGROWN : (char) target;
             }
         }
-        return new Part(Ints.toArray(places()), component.transitions(), states, effects, ticks, !overCap.isEmpty());
+        return new Part(Ints.toArray(places()), component.transitions(), states, effects, !overCap.isEmpty());
     }
 
     private boolean fits(int maxStates) {
@@ -113,8 +110,7 @@ final class GrowingPart {
                 overCap.set(number);
             }
         }
-        int[] pairs =
-                isOverCap(number) ? NO_MOVES : Ints.concat(space.steps(number, allTransitions), space.tick(number));
+        int[] pairs = isOverCap(number) ? NO_MOVES : space.steps(number, allTransitions);
         for (int index = 0; index < pairs.length; index += 2) {
             actions.set(pairs[index]);
         }

@@ -42,12 +42,12 @@ final class LoneFiring {
     }
 
     /** Appends the results of a bank's lone transitions, in the states where they are enabled. */
-    void fire(PartTables.Bank bank, StateBlock moments, long[] enabled, StateBuffer out) {
-        int count = picks.list(enabled, moments.size(), bank.lone() & bank.moving());
+    void fire(PartTables.Bank bank, StateBlock block, long[] enabled, StateBuffer out) {
+        int count = picks.list(enabled, block.size(), bank.lone() & bank.moving());
         int words = changes.length;
         long[] successors = out.reserve(count * words);
         for (int word = 0; word < words; word++) {
-            long[] column = moments.column(word);
+            long[] column = block.column(word);
             long keep = word == 0 ? ~hintMask : -1;
             Change[] byRank = changes[word];
             int start = out.length() + word;

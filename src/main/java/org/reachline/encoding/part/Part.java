@@ -13,7 +13,6 @@ import org.reachline.model.State;
  * @param transitions its own, by their indexes in the configuration
  * @param effects for each set of its transitions that fires together, by ascending index in the configuration, the
  *     result in each state where it can
- * @param ticks each state one unit of time later, or itself where time cannot pass
  * @param capped whether a result may be {@link #OUTGROWN}
  */
 record Part(
@@ -21,7 +20,6 @@ record Part(
         List<Integer> transitions,
         List<State> states,
         Map<List<Integer>, char[]> effects,
-        char[] ticks,
         boolean capped) {
     /** Stands for a result with more tokens than the cap. */
     static final char OUTGROWN = Character.MAX_VALUE;

@@ -46,17 +46,6 @@ public final class PartGraphs {
         spaces = Suppliers.memoize(() -> new Spaces(store));
     }
 
-    /** Returns about the fewest local states that {@link #find} would have to list. */
-    public long leastEffort() {
-        long states = 0;
-        for (int configuration = 0; configuration < nets.size(); configuration++) {
-            states += suits(nets.get(configuration))
-                    ? nets.get(configuration).stops().sum()
-                    : 0;
-        }
-        return states;
-    }
-
     /**
      * Returns nothing if a part is too large for tables.
      *
@@ -79,8 +68,7 @@ public final class PartGraphs {
     }
 
     private static boolean suits(Net net) {
-        return net.placeCount() + net.transitionCount() <= MAX_PLACES_AND_TRANSITIONS
-                && net.stops().allMatch(stop -> stop < Part.MAX_STATES);
+        return net.placeCount() + net.transitionCount() <= MAX_PLACES_AND_TRANSITIONS;
     }
 
     private Optional<Found> tabulate(Assembly assembly) {

@@ -141,7 +141,6 @@ final class PartLayout implements BitLayout {
         State local = parts.get(part).states().get(number);
         for (int place = 0; place < places.length; place++) {
             state.marking()[places[place]] = local.marking()[place];
-            state.clocks()[places[place]] = local.clocks()[place];
         }
     }
 

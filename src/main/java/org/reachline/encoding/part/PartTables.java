@@ -2,13 +2,11 @@ package org.reachline.encoding.part;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.reachline.encoding.hint.Hints;
 import org.reachline.encoding.hint.Ranking;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Slot;
-import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.semantics.Net;
 
@@ -19,7 +17,6 @@ final class PartTables {
     private final Ranking ranking;
     private final Starter[] starters;
     private final Bank[] banks;
-    private final Timekeeper timekeeper;
 
     /**
      * A spontaneous transition.
@@ -40,7 +37,6 @@ final class PartTables {
      * @param moving those whose steps may change the state
      * @param lone those with {@link Starter#results}
      * @param contested those that may start several steps at once
-     * @param pressing allows those whose window, if any, is no longer open
      * @param skipped for each hint, those that it skips
      */
     record Bank(
@@ -50,7 +46,6 @@ final class PartTables {
             long lone,
             long contested,
             ChunkTable[] enabling,
-            ChunkTable[] pressing,
             long[] skipped) {}
 
     PartTables(Net net, PartLayout layout, Ranking ranking, int hintBits) {
@@ -60,11 +55,8 @@ final class PartTables {
         Hints hints = new Hints(ranking, hintBits, false);
         starters = new Starter[ranking.size()];
         Arrays.setAll(starters, rank -> starter(ranking.starter(rank), hints.of(rank)));
-        BitSet[] eventful = new BitSet[layout.parts().size()];
-        Arrays.setAll(eventful, _ -> new BitSet());
         banks = new Bank[ranking.maskWords()];
-        Arrays.setAll(banks, word -> bank(word * Long.SIZE, hints.skipped(word), eventful));
-        timekeeper = new Timekeeper(layout, eventful);
+        Arrays.setAll(banks, word -> bank(word * Long.SIZE, hints.skipped(word)));
     }
 
     PartLayout layout() {
@@ -84,10 +76,6 @@ final class PartTables {
         return banks;
     }
 
-    Timekeeper timekeeper() {
-        return timekeeper;
-    }
-
     /** Whether every transition's situations can be told apart. */
     boolean usable() {
         return Arrays.stream(starters).allMatch(starter -> starter.situations().count() < Long.MAX_VALUE);
@@ -101,12 +89,9 @@ final class PartTables {
         return new Starter(transition, hint, layout.slot(owner), results, new Situations(net, layout, transition));
     }
 
-    private Bank bank(int firstRank, long[] skipped, BitSet[] eventful) {
-        long[][] refused = new long[eventful.length][];
-        long[][] lingering = new long[eventful.length][];
+    private Bank bank(int firstRank, long[] skipped) {
+        long[][] refused = new long[layout.parts().size()][];
         Arrays.setAll(refused, part -> new long[layout.parts().get(part).size()]);
-        Arrays.setAll(lingering, part -> new long[refused[part].length]);
-        boolean windows = net.rules().timing() == Rules.Timing.WINDOWS;
         long possible = 0;
         long moving = 0;
         long lone = 0;
@@ -124,32 +109,17 @@ final class PartTables {
                 List<State> states = layout.parts().get(part).states();
                 for (int state = 0; state < states.size(); state++) {
                     refused[part][state] |= permit.isGranted(states.get(state)) ? 0 : bit;
-                    lingering[part][state] |= windows && permit.hasOpenWindow(states.get(state)) ? bit : 0;
                 }
             });
         }
-        return new Bank(
-                firstRank,
-                possible,
-                moving,
-                lone,
-                contested,
-                complement(refused, eventful),
-                complement(lingering, eventful),
-                skipped);
+        return new Bank(firstRank, possible, moving, lone, contested, complement(refused), skipped);
     }
 
-    /** Returns tables that allow all but the given masks, and notes the states whose next tick changes them. */
-    private ChunkTable[] complement(long[][] masksByPart, BitSet[] eventful) {
+    /** Returns tables that allow all but the given masks. */
+    private ChunkTable[] complement(long[][] masksByPart) {
         List<ChunkTable.Term> terms = new ArrayList<>();
         for (int part = 0; part < masksByPart.length; part++) {
             long[] masks = masksByPart[part];
-            char[] ticks = layout.parts().get(part).ticks();
-            for (int state = 0; state < masks.length; state++) {
-                if (masks[state] != masks[ticks[state]]) {
-                    eventful[part].set(state);
-                }
-            }
             terms.add(layout.term(part, -1, state -> ~masks[state]));
         }
         return ChunkTable.ofMasks(terms);

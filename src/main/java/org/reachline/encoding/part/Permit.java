@@ -46,9 +46,4 @@ final class Permit {
         }
         return true;
     }
-
-    /** Whether it is granted, and has a deadline but has reached none. */
-    boolean hasOpenWindow(State local) {
-        return Transition.Take.mayLinger(takes, local) && isGranted(local);
-    }
 }

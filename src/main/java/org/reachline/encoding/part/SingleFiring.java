@@ -21,42 +21,42 @@ final class SingleFiring implements Firing {
     }
 
     @Override
-    public void fire(StateBlock moments, long[][] enabled, int[] edges, StateBuffer out) {
+    public void fire(StateBlock block, long[][] enabled, StateBuffer out) {
         for (int word = 0; word < enabled.length; word++) {
             PartTables.Bank bank = tables.banks()[word];
-            countAndSkip(bank, moments, enabled[word], edges);
-            lone.fire(bank, moments, enabled[word], out);
-            fireCascades(bank, moments, enabled[word], edges, out);
+            countAndSkip(bank, block, enabled[word]);
+            lone.fire(bank, block, enabled[word], out);
+            fireCascades(bank, block, enabled[word], out);
         }
     }
 
     /** Counts one step for each transition. Contested ones may start more, so they are never skipped. */
-    private static void countAndSkip(PartTables.Bank bank, StateBlock moments, long[] enabled, int[] edges) {
-        long[] first = moments.column(0);
-        int[] origins = moments.origins();
+    private static void countAndSkip(PartTables.Bank bank, StateBlock block, long[] enabled) {
+        long[] first = block.column(0);
+        int[] edges = block.edges();
         long[] skipped = bank.skipped();
-        for (int index = 0, size = moments.size(); index < size; index++) {
-            edges[origins[index]] += Long.bitCount(enabled[index]);
+        for (int index = 0, size = block.size(); index < size; index++) {
+            edges[index] += Long.bitCount(enabled[index]);
             enabled[index] &= bank.contested() | ~skipped[(int) first[index] & (skipped.length - 1)];
         }
     }
 
-    private void fireCascades(PartTables.Bank bank, StateBlock moments, long[] enabled, int[] edges, StateBuffer out) {
-        int count = picks.list(enabled, moments.size(), ~bank.lone());
-        int words = moments.words();
+    private void fireCascades(PartTables.Bank bank, StateBlock block, long[] enabled, StateBuffer out) {
+        int count = picks.list(enabled, block.size(), ~bank.lone());
+        int words = block.words();
         for (int pick = 0; pick < count; pick++) {
             int index = picks.state(pick);
             int rank = bank.firstRank() + picks.bit(pick);
             PartTables.Starter starter = tables.starters()[rank];
             StepMemory.Effect[][] steps =
-                    memory.steps(rank, starter.situations().of(moments, index), moments, index);
-            edges[moments.origins()[index]] += steps.length - 1;
+                    memory.steps(rank, starter.situations().of(block, index), block, index);
+            block.edges()[index] += steps.length - 1;
             for (StepMemory.Effect[] step : steps) {
                 long[] successors = out.reserve(words);
                 int start = out.length();
-                moments.copy(index, successors, start);
+                block.copy(index, successors, start);
                 successors[start] = (successors[start] & ~hintMask) | starter.hint();
-                memory.apply(step, moments, index, successors, start);
+                memory.apply(step, block, index, successors, start);
                 out.setLength(start + words);
             }
         }

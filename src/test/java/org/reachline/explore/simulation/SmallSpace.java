@@ -1,6 +1,7 @@
 package org.reachline.explore.simulation;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.reachline.encoding.PackedGraphs;
 import org.reachline.model.State;
@@ -14,18 +15,28 @@ import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
+import org.reachline.testing.PlainExplorer;
 
 /** The real ways to hold states, in portions so small that a small model takes many steps and keeps many owners busy. */
 record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds) implements StateSpace {
+    /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
     static SmallSpace of(Task task, long bytesPerState, SplittableRandom random) {
         Portions portions = new Portions(2 << random.nextInt(7), 32 << random.nextInt(8));
-        StateSpace real = random.nextInt(6) == 0 || !PackedGraphs.canPack(task)
-                ? new ClockSetSpace(task, portions)
-                : new PackedSpace(
-                        task,
-                        new TightGraphs(new PackedGraphs(task, Store.NONE), Math.max(0, random.nextInt(-2, 3))),
-                        portions);
-        return new SmallSpace(real, 1 << random.nextInt(3), bytesPerState, random.nextBoolean());
+        Optional<Task> untimed = random.nextInt(3) > 0 ? Optional.empty() : UntimedTasks.of(task);
+        StateSpace real = untimed.<StateSpace>map(packable -> new PackedSpace(
+                        packable,
+                        new TightGraphs(new PackedGraphs(packable, Store.NONE), Math.max(0, random.nextInt(-2, 3))),
+                        portions))
+                .orElseGet(() -> new ClockSetSpace(task, portions));
+        // All states together demand as much memory as those of the given task would.
+        long demand = bytesPerState > 0 && untimed.isPresent()
+                ? bytesPerState * statesOf(task) / statesOf(untimed.get())
+                : bytesPerState;
+        return new SmallSpace(real, 1 << random.nextInt(3), demand, random.nextBoolean());
+    }
+
+    private static long statesOf(Task task) {
+        return PlainExplorer.explore(task).work().exploredStates();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package org.reachline.graph;
 
+import java.math.BigInteger;
 import java.util.BitSet;
+import org.reachline.task.Share;
 
 /**
  * What was counted of one configuration's expanded states.
@@ -17,5 +19,16 @@ public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
                 Math.addExact(edges, other.edges),
                 union.toLongArray(),
                 switchOnly || other.switchOnly);
+    }
+
+    /** Returns the share of a configuration with this many transitions, once all its states are counted. */
+    public Share toShare(int transitions) {
+        BitSet neverFired = BitSet.valueOf(fired);
+        neverFired.flip(0, transitions);
+        return new Share(
+                BigInteger.valueOf(states),
+                BigInteger.valueOf(edges),
+                neverFired.stream().boxed().toList(),
+                switchOnly);
     }
 }

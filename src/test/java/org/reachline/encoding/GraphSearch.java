@@ -2,7 +2,6 @@ package org.reachline.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.reachline.graph.Expander;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.StateBuffer;
@@ -84,21 +82,12 @@ public final class GraphSearch {
         Outcome expected = PlainExplorer.explore(task);
         List<Share> shares = new ArrayList<>();
         for (Tally tally : tallies()) {
-            BitSet fired = BitSet.valueOf(tally.fired());
             int transitions = task.model()
                     .configurations()
                     .get(shares.size())
                     .transitions()
                     .size();
-            List<Integer> neverFired = IntStream.range(0, transitions)
-                    .filter(index -> !fired.get(index))
-                    .boxed()
-                    .toList();
-            shares.add(new Share(
-                    BigInteger.valueOf(tally.states()),
-                    BigInteger.valueOf(tally.edges()),
-                    neverFired,
-                    tally.switchOnly()));
+            shares.add(tally.toShare(transitions));
         }
         assertThat(shares).as(description).isEqualTo(expected.shares());
         assertThat(states).as(description).hasSameSizeAs(seen);

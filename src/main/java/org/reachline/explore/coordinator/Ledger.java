@@ -2,14 +2,11 @@ package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.graph.Tally;
@@ -161,17 +158,8 @@ final class Ledger {
                     "the counts do not add up: %s states were found, and %s counted",
                     latest.states()[index],
                     tally.states());
-            BitSet fired = BitSet.valueOf(tally.fired());
-            List<Integer> neverFired = IntStream.range(
-                            0, model.configurations().get(index).transitions().size())
-                    .filter(transition -> !fired.get(transition))
-                    .boxed()
-                    .toList();
-            shares.add(new Share(
-                    BigInteger.valueOf(tally.states()),
-                    BigInteger.valueOf(tally.edges()),
-                    neverFired,
-                    tally.switchOnly()));
+            shares.add(tally.toShare(
+                    model.configurations().get(index).transitions().size()));
         }
         return shares;
     }

@@ -51,10 +51,11 @@ With clocks, as whole processes on one thread:
 | `agv_8` | 18 s, 575 MB | 54 s, 1,001 MB |
 | `pallets_8` | 31 s, 1,480 MB | 29 s, 579 MB |
 
-So the module tables keep their clocks, although `TaskSpaces` does not yet give them a timed task. What would tell the
-two apart is how many states one slice of work on sets gains. After 400 slices that was 2,900 on `agv_8`, 6,100 on
-`safety_8`, 13,000 on `rotary_8`, and over 20,000 on seven other plants. A trial before every timed task would cost 0.2 to
-1 s, so the change should be made in a running search, as for an outgrown encoding. That is not built.
+What would tell the two apart is how many states one slice of work on sets gains. After 400 slices that was 2,900 on
+`agv_8`, 6,100 on `safety_8`, 13,000 on `rotary_8`, and over 20,000 on seven other plants. A trial before every timed task
+would cost 0.2 to 1 s, so the change would have to be made in a running search, as for an outgrown encoding. That was not
+built, and `TaskSpaces` gives every timed task to the sets. So nothing reached the clocks in the packed kernels, and they
+were removed. Commit 1bda481 is the last with both them and their tests.
 
 ## Against the release
 

@@ -61,6 +61,15 @@ class MethodAgreementTest {
         }
     }
 
+    /** Composition finds the standstills of these, but no path to them. */
+    @ParameterizedTest
+    @ValueSource(longs = {140_088, 167_357})
+    void explorationAnswersWhatCompositionDeclines(long seed, @TempDir Path folder) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
+            assertThat(disagreement(seed, false, explorer)).isEmpty();
+        }
+    }
+
     private Optional<String> disagreement(long seed, boolean wholeLanguage, LocalExplorer explorer) {
         DenseModels.Sample sample = wholeLanguage ? DenseModels.sampleOfWholeLanguage(seed) : DenseModels.sample(seed);
         CanonicalTask canonical = CanonicalTask.of(sample.task());
@@ -78,12 +87,13 @@ class MethodAgreementTest {
         }
     }
 
-    /** Composition declines anytime transitions with a deadline, and a few standstills that lie behind anytime steps. */
-    private Map<String, Outcome> composeUnlessDeclined(Task task, boolean mayDecline) {
+    /** Composition declines anytime transitions with a deadline, and the paths to a very few standstills. */
+    private Map<String, Outcome> composeUnlessDeclined(Task task, boolean wholeLanguage) {
         try {
             return compositions.of(task);
         } catch (NoVerdictException failure) {
-            if (mayDecline && failure.getMessage().endsWith("use --method explore")) {
+            String declined = wholeLanguage ? "use --method explore" : "standstill; use --method explore";
+            if (failure.getMessage().endsWith(declined)) {
                 return new HashMap<>();
             }
             throw failure;

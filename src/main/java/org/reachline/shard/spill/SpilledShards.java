@@ -23,10 +23,11 @@ import org.reachline.task.NoVerdictException;
  * An owner's shards in files, of which one {@link Slice} at a time is in tables of another kind.
  *
  * <p>A search that mostly leaves its slice after a few steps, such as a long chain, would swap for days. So it ends
- * without a verdict once swapping has taken many times as long as expanding.
+ * without a verdict once swapping has taken many times as long as expanding, or far too long for the states that it gains.
  */
 public final class SpilledShards implements Shards {
     private static final int SWAPPING_PER_EXPANDING = 8;
+    private static final int MOST_SWAPPING_NANOS_PER_STATE = 1_000_000;
     private static final int MOST_BYTES_PER_DRAIN = 4 << 20;
 
     private final int configurations;
@@ -36,6 +37,8 @@ public final class SpilledShards implements Shards {
     private final Swapper swapper;
     private final List<List<Tally>> tallies = new ArrayList<>();
     private long swappingNanosLeft;
+    private long expandingNanos;
+    private double paidStates;
     private int sightingsTaken;
 
     public SpilledShards(
@@ -72,14 +75,31 @@ public final class SpilledShards implements Shards {
         long startNanos = clock.getAsLong();
         Optional<Turn.Step> step = swapper.advance(true);
         long nanos = clock.getAsLong() - startNanos;
-        if (step.isPresent()) {
-            swappingNanosLeft += step.orElseThrow() == Turn.Step.EXPANDED ? SWAPPING_PER_EXPANDING * nanos : -nanos;
+        if (step.equals(Optional.of(Turn.Step.EXPANDED))) {
+            expandingNanos += nanos;
+        } else if (step.isPresent()) {
+            swappingNanosLeft += takeEarnedNanos() - nanos;
         }
         if (swappingNanosLeft < 0) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "out of memory, and far too slow with its states on disk");
         }
         return step.isPresent();
+    }
+
+    /** The first step after a load can be slow however little it finds, so time earns only as far as it yields states. */
+    private long takeEarnedNanos() {
+        if (expandingNanos == 0) {
+            return 0;
+        }
+        double states = Arrays.stream(states()).asDoubleStream().sum();
+        double earned = Math.clamp(
+                MOST_SWAPPING_NANOS_PER_STATE * (states - paidStates),
+                0,
+                (double) SWAPPING_PER_EXPANDING * expandingNanos);
+        expandingNanos = 0;
+        paidStates = states;
+        return (long) earned;
     }
 
     @Override

@@ -9,7 +9,7 @@ to it shows what later work changed, and not what reuse gains; for that, see
 
 A virtual machine of 32 AMD EPYC cores that ran nothing else. The commits ran in turn under the `bench` of 967f0c8, three times each
 after one untimed round, on seeds never used before. Both generate the same files. The commands are in
-[Performance](../docs/performance.md#a-night). The baseline's first answers were saved, and all later runs gave the same.
+`docs/performance.md` at db93b1b. The baseline's first answers were saved, and all later runs gave the same.
 
 In the first series the virtual cores waited 108 to 229 s a round for the host's. It was run again for that reason, and they then waited
 under 7 s. The manual quotes the second.

@@ -1,7 +1,7 @@
 # Separate machines
 
-The bottlenecks on up to 400 one-core machines, in the order they were met. Current figures are in
-[Scaling](../docs/scaling.md). Each figure is one run.
+The bottlenecks on up to 400 one-core machines, in the order they were met. The figures that followed are in
+`docs/scaling.md` at db93b1b. Each figure is one run.
 
 ## 1. Batches of five states
 

@@ -5,8 +5,8 @@ import org.reachline.task.Progress;
 
 /** A demand during one allocation, with the cores that it has been given so far. */
 final class Grant {
-    /** A group grows once its members' memory is this full on average. Shards are dealt by work, so some hold twice that. */
-    private static final double MEMORY_FILL = 0.45;
+    /** A group grows once its members' memory is this full, which leaves time for the move. */
+    private static final double MEMORY_FILL = 0.7;
 
     /** n cores are n^0.65 times as fast as one if the task can use 64 or fewer, and n^0.85 from 256 on. */
     private static final double NARROW_EXPONENT = 0.65;

@@ -62,7 +62,7 @@ A round sends a message for each pair of owners, so `ClockSetSpace.usefulOwners`
 Another seed makes a pallet loop of 2e9 states the largest line, and 73 revisions edit it. One thread needs about 10 minutes
 for it, and 101 machines 2 minutes. Over 40 such tasks ran at once on 5 to 12 machines each, and from the third minute on they ran out of
 memory one after another, while other machines' memory was mostly free. I guessed that groups grew too late, and lowered the
-fill at which they grow from 70% to 45% (5985d36). They still ran out, at about the same rate. Shards are dealt by
+fill at which they grow from 70% to 45% (5985d36). They still ran out, no later than before, so that was undone. Shards are dealt by
 work and not by memory, so that is the next thing to try.
 
 ## What is missed

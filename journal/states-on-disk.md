@@ -44,7 +44,8 @@ of the whole marking, a turn would advance by one step, so every level of the se
 | Model | Without a rule | Rule | Now |
 |---|---|---|---|
 | A random net whose frontier is 93% of its states | Still spilling after 2 minutes, with no end in sight | No disk if over 85% are unexpanded | Ends in 27 s |
-| An unbounded chain | Three states in 10 s, since each step changes the slice | Swapping may take 8 times the expanding, plus twice the time to fill the memory | Ends in 546 s |
+| An unbounded chain | Three states in 10 s, since each step changes the slice | Swapping may take 8 times the expanding, plus twice the time to fill the memory | Ends in 546 s, but another run had not ended after 900 s |
+| The same chain | The same | A new state earns at most 1 ms of swapping | Ends in 89 s with 200 MB |
 | An unbounded model that spills well | Days, by estimate, since it compresses to almost nothing | Tables of 8 times the memory, at least 4 GiB | Only met in the simulation |
 
 The chain's nine minutes are long. A tighter rule would also end the tail of `kanban8`, which looks the same for 20 s.

@@ -23,6 +23,9 @@ Each slice is one more owner in the map that the tables get, so one decorator se
 
 Three nodes of one thread and 96 MiB each answered `agv_8` in 100 s.
 
+These were good runs. At 5985d36, `kanban8` took 302 s on one thread, and `agv_8` had 59 of its 72 million states after 400 s.
+The cause was not looked for.
+
 Only one coarseness was measured: about 48 busy shards for each owner, chosen from a sample near the point of failure. With a hash
 of the whole marking, a turn would advance by one step, so every level of the search would read and write everything.
 `kanban8` spent about a quarter of its time on the last 0.2% of its states, in turns that load a slice for a few of them.

@@ -25,9 +25,6 @@ import org.reachline.task.TimeScale;
 public final class PackedGraphs implements StateGraphs {
     // Work for a probe, in places copied.
     private static final long CENSUS_WORK = 200_000;
-    private static final long SHORT_ROAM_WORK = 500_000;
-    private static final long LONG_ROAM_WORK = 20_000_000;
-    private static final long CONE_ROAM_WORK = 2_000_000;
 
     /** Listing one local state for a table takes about as long as this much probing. */
     private static final long WORK_PER_LOCAL_STATE = 300;
@@ -64,10 +61,13 @@ public final class PackedGraphs implements StateGraphs {
         }
         Optional<PartGraphs.Found> tables = tables(Widths.guess(probe));
         if (tables.isEmpty() || !tables.get().complete()) {
-            probe.roam(entries, SHORT_ROAM_WORK);
-            if (growsUnchecked(probe, tables)) {
-                roamFar(probe, entries);
-            }
+            Unboundedness.check(
+                    nets,
+                    probe,
+                    entries,
+                    (configuration, place) -> tables.isEmpty() || tables.get().isCapped(configuration, place)
+                            ? fields.bound(configuration, place)
+                            : Integer.MAX_VALUE);
         }
         Encoding.Kind kind = tables.isPresent() ? Encoding.Kind.PARTS : Encoding.Kind.COMPACT_FIELDS;
         return new Encoding(kind, 0, Widths.guess(probe)).toBytes();
@@ -79,7 +79,7 @@ public final class PackedGraphs implements StateGraphs {
         Probe probe = new Probe(nets);
         List<State> starts = List.of(scale.shrink(source));
         probe.exhaust(starts, MAX_CENSUS_WORK);
-        roamFar(probe, starts);
+        Unboundedness.roamFar(probe, starts);
         return new Encoding(encoding.kind(), encoding.widenings() + 1, Widths.widen(encoding, probe)).toBytes();
     }
 
@@ -93,28 +93,6 @@ public final class PackedGraphs implements StateGraphs {
             case PARTS -> tables(widths).map(PartGraphs.Found::graph).orElseGet(() -> fields.compact(widths));
         };
         return scale.unit() == 1 ? shrunk : new TranslatedGraph(shrunk, state -> scale.stretch(state, model));
-    }
-
-    private static void roamFar(Probe probe, List<State> starts) {
-        probe.roamCones(CONE_ROAM_WORK);
-        probe.roam(starts, LONG_ROAM_WORK);
-    }
-
-    /** Whether a place has gained tokens, up to several, and nothing is known to stop it. */
-    private boolean growsUnchecked(Probe probe, Optional<PartGraphs.Found> tables) {
-        int[][] seen = probe.mostTokens();
-        for (int configuration = 0; configuration < nets.size(); configuration++) {
-            int[] declared = nets.declared(configuration).marking();
-            for (int place = 0; place < declared.length; place++) {
-                boolean mayOutgrow = tables.isEmpty() || tables.get().isCapped(configuration, place);
-                if (mayOutgrow
-                        && seen[configuration][place] > Math.max(1, declared[place])
-                        && fields.bound(configuration, place) > Integer.MAX_VALUE) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     private Optional<PartGraphs.Found> tables(int[][] widths) {

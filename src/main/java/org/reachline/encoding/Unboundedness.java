@@ -1,6 +1,9 @@
 package org.reachline.encoding;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.encoding.structure.Structure;
 import org.reachline.model.State;
@@ -13,6 +16,12 @@ public final class Unboundedness {
     private static final long LONG_ROAM_WORK = 20_000_000;
     private static final long CONE_ROAM_WORK = 2_000_000;
 
+    /** Gives a number that the tokens of a place never exceed, or {@link Structure#UNKNOWN}. */
+    @FunctionalInterface
+    interface KnownBounds {
+        long of(int configuration, int place);
+    }
+
     private Unboundedness() {}
 
     /**
@@ -21,24 +30,36 @@ public final class Unboundedness {
      * @throws org.reachline.task.NoVerdictException if that proves the task unbounded, or a place overflows
      */
     public static void check(Nets nets, List<State> starts) {
-        Probe probe = new Probe(nets);
+        List<Supplier<Structure>> structures = IntStream.range(0, nets.size())
+                .<Supplier<Structure>>mapToObj(index -> Suppliers.memoize(() -> new Structure(nets, index)))
+                .toList();
+        check(
+                nets,
+                new Probe(nets),
+                starts,
+                (configuration, place) -> structures.get(configuration).get().bound(place));
+    }
+
+    /** Does the same with a probe that the caller reads afterwards. */
+    static void check(Nets nets, Probe probe, List<State> starts, KnownBounds bounds) {
         probe.roam(starts, SHORT_ROAM_WORK);
-        if (growsUnchecked(nets, probe.mostTokens())) {
-            probe.roamCones(CONE_ROAM_WORK);
-            probe.roam(starts, LONG_ROAM_WORK);
+        if (growsUnchecked(nets, probe.mostTokens(), bounds)) {
+            roamFar(probe, starts);
         }
     }
 
-    private static boolean growsUnchecked(Nets nets, int[][] mostTokens) {
+    static void roamFar(Probe probe, List<State> starts) {
+        probe.roamCones(CONE_ROAM_WORK);
+        probe.roam(starts, LONG_ROAM_WORK);
+    }
+
+    private static boolean growsUnchecked(Nets nets, int[][] mostTokens, KnownBounds bounds) {
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             int[] declared = nets.declared(configuration).marking();
-            Structure structure = null;
             for (int place = 0; place < declared.length; place++) {
-                if (mostTokens[configuration][place] > Math.max(1, declared[place])) {
-                    structure = structure == null ? new Structure(nets, configuration) : structure;
-                    if (structure.bound(place) > Integer.MAX_VALUE) {
-                        return true;
-                    }
+                if (mostTokens[configuration][place] > Math.max(1, declared[place])
+                        && bounds.of(configuration, place) > Integer.MAX_VALUE) {
+                    return true;
                 }
             }
         }

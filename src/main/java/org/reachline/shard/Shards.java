@@ -38,6 +38,16 @@ public interface Shards extends AutoCloseable {
      */
     boolean expand();
 
+    /** Whether some of what was absorbed still waits for shards that are on disk. No cut is consistent until none does. */
+    default boolean hasBacklog() {
+        return false;
+    }
+
+    /** Works on the backlog without expanding anything, and returns false if there was none. */
+    default boolean reduceBacklog() {
+        return false;
+    }
+
     boolean hasOutgoing();
 
     /** Whether so much is outgoing that it should leave now. */

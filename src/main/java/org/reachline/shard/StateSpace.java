@@ -18,6 +18,12 @@ public interface StateSpace {
     }
 
     /**
+     * Spends a little effort on a proof that the task is unbounded, unless choosing an encoding does. Throws {@link
+     * org.reachline.task.NoVerdictException} if it finds one.
+     */
+    default void refuseIfUnbounded() {}
+
+    /**
      * Returns the encoding with which the search starts again, after a successor of {@code source} has outgrown one.
      * Throws {@link org.reachline.task.NoVerdictException} if a place overflows or the task is found to be unbounded.
      */
@@ -28,9 +34,10 @@ public interface StateSpace {
     /**
      * Returns an owner's tables, with no states. They are used and closed by one thread.
      *
+     * @param disk takes what memory cannot; the caller closes it
      * @param seed differs between all the owners that a run ever has
      */
-    Shards newShards(byte[] encoding, MemoryPool memory, long seed);
+    Shards newShards(byte[] encoding, MemoryPool memory, ScratchFile disk, long seed);
 
     /**
      * Chooses how to divide the markings among some owners, so that each has work and most successors stay with the

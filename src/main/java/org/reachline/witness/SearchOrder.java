@@ -19,13 +19,12 @@ import org.reachline.task.MemoryAccount;
  *
  * <p>Three orders take turns. The first is breadth first, but takes the markings that were expanded least often before
  * all others: most markings are reached long before most clock values are, and by short paths. The others join in only
- * once that has taken a while. One takes the marking that differs least from one that is known to meet a goal. The last
+ * once that has taken a while, or has grown wide. One takes the marking that differs least from one that is known to meet a goal. The last
  * finds the detours on which that one is stuck: it takes only markings with some {@link Novelty}.
  */
 final class SearchOrder {
-    /** In turns, or in markings that were reached. */
-    private static final int EFFORT_BEFORE_GUIDANCE = 20_000;
-
+    private static final int TURNS_BEFORE_GUIDANCE = 20_000;
+    private static final int FRONTIER_BEFORE_GUIDANCE = 4_000;
     private static final int BYTES_PER_ENTRY = 32;
     private static final int ORDERS = 3;
 
@@ -75,7 +74,7 @@ final class SearchOrder {
     /** Returns a marking with pending states, or none if there is none. */
     int next(Sighting goal) {
         turns++;
-        if (Math.max(turns, markings.size()) > EFFORT_BEFORE_GUIDANCE
+        if ((turns > TURNS_BEFORE_GUIDANCE || markings.size() - turns > FRONTIER_BEFORE_GUIDANCE)
                 && !goal.equals(guide)
                 && (guide == null || turns - guidedSince > markings.size() / 16)) {
             guideTo(goal);

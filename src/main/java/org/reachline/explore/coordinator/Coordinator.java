@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.reachline.encoding.Unboundedness;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -16,7 +15,6 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
-import org.reachline.semantics.Nets;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
@@ -136,9 +134,7 @@ public final class Coordinator extends Actor {
             });
         } else if (searching && !proofTried && session.nanoTime() - startNanos > PROOF_AFTER_NANOS) {
             proofTried = true;
-            Nets nets = new Nets(session.space().task());
-            Unboundedness.check(
-                    nets, nets.task().entries().stream().map(nets::declared).toList());
+            session.space().refuseIfUnbounded();
         }
         return waves.advance();
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.message.Sweep;
+import org.reachline.shard.ScratchFile;
 import org.reachline.transport.Peer;
 
 /** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */
@@ -19,6 +20,9 @@ public interface RunFiles {
 
     /** Reads one node's copy, or gives nothing if that is missing or damaged. Fails if the node does not say. */
     CompletableFuture<Optional<byte[]>> read(String name, Peer holder);
+
+    /** Returns new space on this node's disk, for states that do not fit into memory. */
+    ScratchFile newScratchFile();
 
     /** Deletes the garbage on a node, if it can be reached. */
     void sweep(Peer node, Sweep sweep);

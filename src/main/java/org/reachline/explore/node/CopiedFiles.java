@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
+import org.reachline.shard.ScratchFile;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
@@ -79,6 +80,11 @@ final class CopiedFiles implements RunFiles {
                 call(holder, Operation.DELETE, name, NOTHING);
             }
         }
+    }
+
+    @Override
+    public ScratchFile newScratchFile() {
+        return new ScratchFile(folders.folderOf(run));
     }
 
     private boolean isSelf(Peer peer) {

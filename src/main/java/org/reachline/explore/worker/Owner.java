@@ -19,6 +19,7 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.graph.OutgrownException;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
 
@@ -28,6 +29,7 @@ final class Owner implements AutoCloseable {
     private final Actor worker;
     private final Seat seat;
     private final BiConsumer<Seat, Message> network;
+    private final ScratchFile disk;
     private final Shards shards;
     private final FileSeries log;
     private final List<Note> notes = new ArrayList<>();
@@ -51,7 +53,8 @@ final class Owner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         long seed = HashCommon.mix(session.attempt()) + seat.number();
-        shards = session.space().newShards(encoding, session.environment().memory(), seed);
+        disk = session.files().newScratchFile();
+        shards = session.space().newShards(encoding, session.environment().memory(), disk, seed);
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
@@ -125,7 +128,7 @@ final class Owner implements AutoCloseable {
             return reader.advance(shards);
         }
         return switch (phase) {
-            case HOLD -> false;
+            case HOLD -> shards.reduceBacklog();
             case EXPAND -> !outgrown && expand();
             case COUNT -> !counted && owning && count();
         };
@@ -151,8 +154,10 @@ final class Owner implements AutoCloseable {
 
     Status status(long networkBytes) {
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
-        boolean unsettled =
-                shards.hasOutgoing() || (reader != null && !reader.finished()) || (writer != null && writer.holding());
+        boolean unsettled = shards.hasOutgoing()
+                || shards.hasBacklog()
+                || (reader != null && !reader.finished())
+                || (writer != null && writer.holding());
         Status status = new Status(
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),
@@ -216,6 +221,7 @@ final class Owner implements AutoCloseable {
     @Override
     public void close() {
         shards.close();
+        disk.close();
         log.deleteUnsecured();
     }
 }

@@ -10,6 +10,7 @@ import org.reachline.model.State;
 import org.reachline.shard.Division;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.store.Store;
@@ -53,7 +54,7 @@ public final class PackedSpace implements StateSpace {
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
+    public Shards newShards(byte[] encoding, MemoryPool memory, ScratchFile disk, long seed) {
         return new PackedShards(task, graphOf(encoding), memory, seed, portions);
     }
 

@@ -1,10 +1,12 @@
 package org.reachline.shard.timed;
 
 import java.util.List;
+import org.reachline.encoding.Unboundedness;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Division;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.symbolic.MarkingKeys;
@@ -34,7 +36,14 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
+    public void refuseIfUnbounded() {
+        Unboundedness.check(
+                keys.nets(),
+                task().entries().stream().map(keys.nets()::declared).toList());
+    }
+
+    @Override
+    public Shards newShards(byte[] encoding, MemoryPool memory, ScratchFile disk, long seed) {
         return new ClockSetShards(keys, memory, portions);
     }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.explore.Exploration;
 import org.reachline.graph.OutgrownException;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
@@ -98,7 +99,7 @@ class LocalExplorerTest {
                 configuration C { instance late : Late }"""));
         byte[] task = CanonicalTask.of(late).bytes();
         StateSpace space = Grids.TASKS.open(task);
-        try (Shards shards = space.newShards(space.chooseEncoding(), memory, 0);
+        try (Shards shards = space.newShards(space.chooseEncoding(), memory, new ScratchFile(folder), 0);
                 LocalExplorer explorer = explorer(memory)) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();

@@ -3,6 +3,7 @@ package org.reachline.explore.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
+import org.reachline.shard.ScratchFile;
 import org.reachline.transport.Peer;
 
 /**
@@ -36,6 +38,11 @@ final class SimulatedFiles implements RunFiles {
                         action.run();
                     }
                 }));
+    }
+
+    @Override
+    public ScratchFile newScratchFile() {
+        return new ScratchFile(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     @Override

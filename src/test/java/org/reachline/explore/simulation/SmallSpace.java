@@ -7,6 +7,7 @@ import org.reachline.model.State;
 import org.reachline.shard.Division;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.shard.packed.PackedSpace;
@@ -44,8 +45,13 @@ record SmallSpace(StateSpace real, int markingsPerOwner) implements StateSpace {
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
-        return real.newShards(encoding, memory, seed);
+    public void refuseIfUnbounded() {
+        real.refuseIfUnbounded();
+    }
+
+    @Override
+    public Shards newShards(byte[] encoding, MemoryPool memory, ScratchFile disk, long seed) {
+        return real.newShards(encoding, memory, disk, seed);
     }
 
     @Override

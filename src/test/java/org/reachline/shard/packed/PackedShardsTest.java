@@ -2,6 +2,7 @@ package org.reachline.shard.packed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,11 +10,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.graph.Tally;
 import org.reachline.shard.Sample;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.task.MemoryPool;
@@ -30,7 +34,17 @@ class PackedShardsTest {
     private final List<Shards> seats = new ArrayList<>();
     private final List<List<byte[]>> logs = new ArrayList<>();
     private final Random random = new Random(1);
+    private final ScratchFile disk;
     private long nextSeed;
+
+    PackedShardsTest(@TempDir Path folder) {
+        disk = new ScratchFile(folder);
+    }
+
+    @AfterEach
+    void closeDisk() {
+        disk.close();
+    }
 
     /** Each ring has three tokens on three places. A switch leads from the one marking with all of them in front. */
     private static PackedSpace rings(int count) {
@@ -120,7 +134,7 @@ class PackedShardsTest {
     }
 
     private Shards alone(PackedSpace space) {
-        Shards shards = space.newShards(space.chooseEncoding(), memory, 0);
+        Shards shards = space.newShards(space.chooseEncoding(), memory, disk, 0);
         shards.assign(ShardMap.even(new byte[0], 1), 0);
         shards.addEntries();
         return shards;
@@ -131,7 +145,7 @@ class PackedShardsTest {
         seats.clear();
         logs.clear();
         for (int seat = 0; seat < SEATS; seat++) {
-            seats.add(space.newShards(encoding, memory, nextSeed++));
+            seats.add(space.newShards(encoding, memory, disk, nextSeed++));
             logs.add(new ArrayList<>());
         }
         deal();

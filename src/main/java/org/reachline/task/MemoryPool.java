@@ -4,6 +4,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The bytes that the engines of one process may hold between them. Thread-safe. */
 public final class MemoryPool {
+    private static final int PARTS_PER_RESERVE = 8;
+
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
@@ -19,6 +21,11 @@ public final class MemoryPool {
                     NoVerdictException.Reason.OUT_OF_MEMORY,
                     "out of memory: the limit of " + (limitBytes >> 20) + " MiB is reached");
         }
+    }
+
+    /** Whether taking this many bytes would leave too little for what cannot go to disk. */
+    public boolean isShortOf(long bytes) {
+        return usedBytes.get() + bytes > limitBytes - limitBytes / PARTS_PER_RESERVE;
     }
 
     public void release(long bytes) {

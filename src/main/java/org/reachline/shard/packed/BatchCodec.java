@@ -46,7 +46,7 @@ final class BatchCodec {
                 split(states, count, plane, batch);
             }
         } else {
-            StateBytes.write(shape, states, count, batch, HEADER_BYTES);
+            StateBytes.write(shape, states, 0, count, batch, HEADER_BYTES);
         }
         return batch;
     }

@@ -10,7 +10,7 @@ import org.reachline.shard.ShardMap;
 import org.reachline.shard.packed.table.Shape;
 
 /**
- * Finds, from samples of pending states, how few of their lowest bits share them out evenly. The fewer, the more
+ * Finds, from a sample of states, how few of their lowest bits share them out evenly. The fewer, the more
  * successors stay with their owner. Immutable.
  */
 final class BitSelection {
@@ -24,17 +24,22 @@ final class BitSelection {
     private final Shape shape;
     private final long[] states;
 
+    BitSelection(Shape shape, long[] states) {
+        this.shape = shape;
+        this.states = states;
+    }
+
     /** There is at least one sample. */
-    BitSelection(List<Sample> samples) {
+    static BitSelection of(List<Sample> samples) {
         ByteBuffer header = ByteBuffer.wrap(samples.getFirst().content());
-        shape = new Shape(header.getInt(), header.getInt());
+        Shape shape = new Shape(header.getInt(), header.getInt());
         LongStream.Builder all = LongStream.builder();
         for (Sample sample : samples) {
             for (ByteBuffer in = ByteBuffer.wrap(sample.content()).position(header.position()); in.hasRemaining(); ) {
                 all.add(in.getLong());
             }
         }
-        states = all.build().toArray();
+        return new BitSelection(shape, all.build().toArray());
     }
 
     static Sample sample(Shape shape, long work, long[] states) {
@@ -59,7 +64,7 @@ final class BitSelection {
         return new Division(keep ? currentFunction : LowBitsHash.function(fewest), shares);
     }
 
-    private int fewestBitsFor(int classes) {
+    int fewestBitsFor(int classes) {
         int low = 1;
         int high = shape.stateBits();
         while (low < high) {

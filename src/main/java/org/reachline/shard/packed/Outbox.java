@@ -1,13 +1,11 @@
 package org.reachline.shard.packed;
 
-import java.util.Arrays;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.packed.table.Shape;
 
 /** States of one kind that wait to leave, in a buffer for each owner under one map. One thread uses it. */
 final class Outbox {
-    private static final int FIRST_STATES = 16;
     private static final int LARGE_WORDS = 1 << 16;
     private static final int LARGE_WORDS_PER_OWNER = 1 << 9;
 
@@ -18,8 +16,8 @@ final class Outbox {
     private final int self;
     private final boolean ownsAll;
     private final int words;
-    private final long[][] buffers;
-    private final int[] lengths;
+    private final int ownerCount;
+    private final Sorter sorter;
     private int waitingWords;
 
     Outbox(BatchKind kind, Shape shape, ShardMap map, int self) {
@@ -36,8 +34,8 @@ final class Outbox {
             anyOther |= owner != self;
         }
         ownsAll = !anyOther;
-        buffers = new long[last + 1][0];
-        lengths = new int[last + 1];
+        ownerCount = last + 1;
+        sorter = new Sorter(words, ownerCount);
     }
 
     boolean isEmpty() {
@@ -45,7 +43,7 @@ final class Outbox {
     }
 
     boolean isLarge() {
-        return waitingWords >= LARGE_WORDS + LARGE_WORDS_PER_OWNER * lengths.length;
+        return waitingWords >= LARGE_WORDS + LARGE_WORDS_PER_OWNER * ownerCount;
     }
 
     /** Takes other owners' states out of the first {@code count}, and returns how many stay, at the front. */
@@ -55,53 +53,29 @@ final class Outbox {
         }
         // Own states pass through a buffer too, since a branch on the owner could not be predicted.
         for (int offset = 0; offset < count * words; offset += words) {
-            add(owners[hash.shardOf(states, offset)], states, offset);
+            sorter.add(owners[hash.shardOf(states, offset)], states, offset);
         }
-        int keptWords = 0;
-        if (self >= 0) {
-            keptWords = lengths[self];
-            lengths[self] = 0;
-            System.arraycopy(buffers[self], 0, states, 0, keptWords);
-        }
-        waitingWords += count * words - keptWords;
-        return keptWords / words;
+        int kept = self < 0 ? 0 : sorter.take(self, states);
+        waitingWords += (count - kept) * words;
+        return kept;
     }
 
     /** Takes a state if it is another owner's, and returns whether it is. */
     boolean takeIfForeign(long[] state) {
         int owner = owners[hash.shardOf(state, 0)];
         if (owner != self) {
-            add(owner, state, 0);
+            sorter.add(owner, state, 0);
             waitingWords += words;
         }
         return owner != self;
     }
 
     void drain(Shards.Outlet outlet) {
-        for (int owner = 0; owner < lengths.length && waitingWords > 0; owner++) {
-            if (lengths[owner] > 0) {
-                outlet.send(owner, codec.write(kind, buffers[owner], lengths[owner] / words));
-                waitingWords -= lengths[owner];
-                lengths[owner] = 0;
-                // A file of a checkpoint may be all for one owner, and the next all for another.
-                if (buffers[owner].length > 4 * LARGE_WORDS / Math.sqrt(lengths.length)) {
-                    buffers[owner] = new long[0];
-                }
-            }
+        if (waitingWords > 0) {
+            waitingWords = 0;
+            // A file of a checkpoint may be all for one owner, and the next all for another.
+            int mostWordsKept = (int) (4 * LARGE_WORDS / Math.sqrt(ownerCount));
+            sorter.drain(mostWordsKept, (owner, states, count) -> outlet.send(owner, codec.write(kind, states, count)));
         }
-    }
-
-    private void add(int owner, long[] states, int offset) {
-        long[] buffer = buffers[owner];
-        int length = lengths[owner];
-        if (length == buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(FIRST_STATES * words, 2 * length));
-            buffers[owner] = buffer;
-        }
-        buffer[length] = states[offset];
-        for (int word = 1; word < words; word++) {
-            buffer[length + word] = states[offset + word];
-        }
-        lengths[owner] = length + words;
     }
 }

@@ -10,11 +10,11 @@ import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.ScratchFile;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
 import org.reachline.shard.packed.table.Shape;
-import org.reachline.shard.packed.table.VisitedSet;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
@@ -41,7 +41,7 @@ final class PackedShards implements Shards {
     private final Expansion expansion;
     private final StateLog log;
     private final StateQueue pending;
-    private final VisitedSet visited;
+    private final PartitionedSet visited;
     private final StateBuffer buffer = new StateBuffer();
     private final long[] chunk;
     private final long[] states;
@@ -62,7 +62,7 @@ final class PackedShards implements Shards {
         }
     }
 
-    PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed, Portions portions) {
+    PackedShards(Task task, StateGraph graph, MemoryPool memory, ScratchFile disk, long seed, Portions portions) {
         this.portions = portions;
         this.task = task;
         this.graph = graph;
@@ -73,13 +73,13 @@ final class PackedShards implements Shards {
         chunk = new long[CHUNK_STATES * shape.words()];
         states = new long[task.model().configurations().size()];
         routes = new Routes(shape, new ShardMap(new byte[0], new short[0]), -1);
-        pending = new StateQueue(shape, memory);
-        visited = new VisitedSet(shape, memory, seed);
+        pending = StateQueue.inMemory(shape, memory, disk);
+        visited = new PartitionedSet(shape, memory, disk, seed, this::found);
     }
 
     @Override
     public void assign(ShardMap map, int self) {
-        if (visited.size() > 0 && losesShards(map, self)) {
+        if (routes.self() >= 0 && losesShards(map, self)) {
             visited.startSifting();
             unsiftedPending = pending.size();
         }
@@ -117,17 +117,22 @@ final class PackedShards implements Shards {
         if (kind == BatchKind.SUCCESSORS) {
             addSuccessors(arrived, count);
         } else if (kind == BatchKind.KNOWN) {
-            keepNew(arrived, routes.known().takeForeign(arrived, count));
+            visited.add(arrived, routes.known().takeForeign(arrived, count), false);
         } else {
             int own = routes.pending().takeForeign(arrived, count);
             pending.add(arrived, own);
-            keepNew(arrived, own);
+            visited.add(arrived, own, false);
         }
     }
 
     @Override
     public boolean expand() {
-        boolean any = pending.size() > 0;
+        if (pending.size() == 0) {
+            return visited.reduceBacklog();
+        }
+        if (visited.serveResident()) {
+            return true;
+        }
         for (int work = 0; work < portions.work() && pending.size() > 0; ) {
             int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
             for (int done = 0; done < count; ) {
@@ -139,16 +144,18 @@ final class PackedShards implements Shards {
             work += WORK_PER_CHUNK + count * shape.words();
             expandedSinceSample += count;
         }
-        return any;
+        return true;
     }
 
     private void addSuccessors(long[] successors, int count) {
-        pending.add(successors, keepNew(successors, routes.successors().takeForeign(successors, count)));
+        visited.add(successors, routes.successors().takeForeign(successors, count), true);
     }
 
-    /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
-    private int keepNew(long[] own, int count) {
-        int fresh = visited.keepNew(own, count);
+    /** The first {@code fresh} states have entered the visited set. */
+    private void found(long[] own, int fresh, boolean successors) {
+        if (successors) {
+            pending.add(own, fresh);
+        }
         log.add(own, fresh);
         if (states.length == 1) {
             states[0] += fresh;
@@ -157,7 +164,16 @@ final class PackedShards implements Shards {
                 states[graph.configurationOf(own[index * shape.words()])]++;
             }
         }
-        return fresh;
+    }
+
+    @Override
+    public boolean hasBacklog() {
+        return visited.hasBacklog();
+    }
+
+    @Override
+    public boolean reduceBacklog() {
+        return visited.reduceBacklog();
     }
 
     @Override
@@ -228,7 +244,7 @@ final class PackedShards implements Shards {
 
     @Override
     public long pendingMarkings() {
-        return pending.size();
+        return pending.size() + visited.mail();
     }
 
     @Override

@@ -55,7 +55,7 @@ public final class PackedSpace implements StateSpace {
 
     @Override
     public Shards newShards(byte[] encoding, MemoryPool memory, ScratchFile disk, long seed) {
-        return new PackedShards(task, graphOf(encoding), memory, seed, portions);
+        return new PackedShards(task, graphOf(encoding), memory, disk, seed, portions);
     }
 
     /** The first owner builds the tables, and the others wait for them. */
@@ -69,7 +69,7 @@ public final class PackedSpace implements StateSpace {
 
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
-        return new BitSelection(samples).divide(owners, currentFunction);
+        return BitSelection.of(samples).divide(owners, currentFunction);
     }
 
     @Override

@@ -25,7 +25,7 @@ final class StateLog {
         if (batch.length < length) {
             batch = Arrays.copyOf(batch, length + Math.min(length, fullBytes / 8));
         }
-        StateBytes.write(shape, states, count, batch, BatchCodec.HEADER_BYTES + size * shape.bytes());
+        StateBytes.write(shape, states, 0, count, batch, BatchCodec.HEADER_BYTES + size * shape.bytes());
         size += count;
     }
 

@@ -139,9 +139,29 @@ class LocalExplorerTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 5000", "3, 0"})
+    void aGraphLargerThanMemoryIsCountedWithTheDisk(int threads, long checkpointMillis) {
+        MemoryPool small = new MemoryPool(4 << 20);
+        byte[] rings = CanonicalTask.of(Task.of(Models.parse("""
+                module Ring {
+                  place a = 8, b, c
+                  transition ab : a -> b  transition bc : b -> c  transition ca : c -> a
+                }
+                configuration C { instance p : Ring instance q : Ring instance r : Ring instance s : Ring }"""))).bytes();
+        try (LocalExplorer explorer = explorer(small)) {
+            Outcome outcome = explorer.start(rings, Grids.options(threads, Long.MAX_VALUE, checkpointMillis), threads)
+                    .outcome()
+                    .join();
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(45 * 45 * 45 * 45);
+            assertThat(outcome.shares().getFirst().edges()).isEqualTo(4 * 108 * 45 * 45 * 45);
+            assertThat(small.usedBytes()).isZero();
+        }
+    }
+
     @Test
-    void givesNoCountWhenMemoryIsFull() {
-        MemoryPool small = new MemoryPool(1 << 20);
+    void givesNoCountWhenMemoryCannotEvenHoldTheBuffers() {
+        MemoryPool small = new MemoryPool(1 << 16);
         try (LocalExplorer explorer = explorer(small)) {
             assertThatThrownBy(explorer.start(Grids.grid(8, 16), OPTIONS, 2).outcome()::join)
                     .hasCauseInstanceOf(NoVerdictException.class)

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.graph.Tally;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ScratchFile;
@@ -29,7 +29,7 @@ class PackedShardsTest {
     private static final int RING_STATES = 10;
     private static final int RING_EDGES = 18;
 
-    private final MemoryPool memory = new MemoryPool(1 << 28);
+    private MemoryPool memory = new MemoryPool(1 << 28);
     private final List<Shards> owners = new ArrayList<>();
     private final List<Shards> seats = new ArrayList<>();
     private final List<List<byte[]>> logs = new ArrayList<>();
@@ -60,8 +60,9 @@ class PackedShardsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-    void movesAndRestoresKeepEveryStateAndEdge(int seed) {
+    @CsvSource({"1, 99000", "2, 99000", "3, 99000", "4, 450", "5, 450", "6, 450", "7, 600"})
+    void movesRestoresAndSpillsKeepEveryStateAndEdge(int seed, long kibibytes) {
+        memory = new MemoryPool(kibibytes << 10);
         random.setSeed(seed);
         PackedSpace space = rings(5);
         byte[] encoding = space.chooseEncoding();
@@ -167,8 +168,12 @@ class PackedShardsTest {
     /** Delivers batches until none is left, and returns their bytes. */
     private long settle() {
         long[] bytes = {0};
-        while (seats.stream().anyMatch(Shards::hasOutgoing)) {
-            seats.get(random.nextInt(SEATS)).drain((owner, batch) -> {
+        while (seats.stream().anyMatch(seat -> seat.hasOutgoing() || seat.hasBacklog())) {
+            Shards seat = seats.get(random.nextInt(SEATS));
+            if (!seat.outgoingIsLarge()) {
+                seat.reduceBacklog();
+            }
+            seat.drain((owner, batch) -> {
                 bytes[0] += batch.length;
                 owners.get(owner).absorb(batch);
             });

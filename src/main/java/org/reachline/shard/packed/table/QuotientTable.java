@@ -3,6 +3,8 @@ package org.reachline.shard.packed.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.reachline.shard.ScratchFile;
 import org.reachline.task.MemoryPool;
 
 /**
@@ -34,6 +36,7 @@ final class QuotientTable implements AutoCloseable {
     private final long limit;
     private final long bytes;
     private final Arena arena;
+    private final MemorySegment segment;
     private final long base;
     private long size;
 
@@ -53,7 +56,8 @@ final class QuotientTable implements AutoCloseable {
         memory.reserve(bytes);
         arena = Arena.ofConfined();
         try {
-            base = arena.allocate(bytes).address();
+            segment = arena.allocate(bytes);
+            base = segment.address();
         } catch (OutOfMemoryError e) {
             close();
             throw e;
@@ -199,6 +203,30 @@ final class QuotientTable implements AutoCloseable {
         long denominator = Long.highestOneBit(numerator);
         long key = product / numerator * denominator + Math.ceilDiv(product % numerator * denominator, numerator);
         return key << (Long.numberOfLeadingZeros(slots) + 1 - remainderBits);
+    }
+
+    /** A table that is on disk. */
+    record Image(long slots, int remainderBits, int tailBytes, long size, ScratchFile.Extent extent) {
+        /** Returns the table, and frees its space on disk. */
+        QuotientTable load(MemoryPool memory, ScratchFile disk) {
+            QuotientTable table = new QuotientTable(memory, slots, remainderBits, tailBytes);
+            try {
+                disk.read(extent, table.segment);
+            } catch (RuntimeException e) {
+                table.close();
+                throw e;
+            }
+            disk.free(extent);
+            table.size = size;
+            return table;
+        }
+    }
+
+    /** Writes the table to disk, and closes it. */
+    Image evict(ScratchFile disk) {
+        Image image = new Image(slots, remainderBits, tailBytes, size, disk.write(segment));
+        close();
+        return image;
     }
 
     /** Returns a table of twice the slots with the same keys, and closes this one. */

@@ -13,14 +13,14 @@ public final class StateBytes {
 
     private StateBytes() {}
 
-    public static void write(Shape shape, long[] states, int count, byte[] bytes, int offset) {
+    public static void write(Shape shape, long[] states, int first, int count, byte[] bytes, int offset) {
         int words = shape.words();
         int width = shape.bytes();
         for (int state = 0; state < count; state++) {
             int at = offset + state * width;
-            WORD.set(bytes, at, states[state * words]);
+            WORD.set(bytes, at, states[(first + state) * words]);
             for (int word = 1; word < words; word++) {
-                WORD.set(bytes, at + word * Long.BYTES, states[state * words + word]);
+                WORD.set(bytes, at + word * Long.BYTES, states[(first + state) * words + word]);
             }
         }
     }

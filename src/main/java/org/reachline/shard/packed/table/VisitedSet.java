@@ -1,10 +1,12 @@
 package org.reachline.shard.packed.table;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.reachline.shard.ScratchFile;
 import org.reachline.task.MemoryPool;
 
 /**
@@ -24,6 +26,9 @@ public final class VisitedSet implements AutoCloseable {
     private static final long SECOND_INVERSE = inverse(SECOND_MULTIPLIER);
 
     private final QuotientTable[] tables = new QuotientTable[TABLES];
+    private final QuotientTable.@Nullable Image[] images = new QuotientTable.Image[TABLES];
+    private final MemoryPool memory;
+    private final LongPredicate mayTake;
     private final Searches searches = new Searches(tables);
     private final int words;
     private final int hintBits;
@@ -32,50 +37,85 @@ public final class VisitedSet implements AutoCloseable {
     private final long salt;
     private final long[] sifted;
     private long size;
+    private int loadedTables;
+    private int refused;
     private int siftedTable = TABLES;
     private long siftedSlot;
 
     /**
-     * Makes an empty set. Sets that pass states to each other need different seeds: states leave in the order of their
+     * Makes an empty set, which must be {@link #loadSome loaded} before it is used. Sets that pass states to each other need different seeds: states leave in the order of their
      * keys, in which they would all crowd into one end of a smaller table.
+     *
+     * @param mayTake is asked before the set takes more bytes from the pool so as to grow
      */
-    public VisitedSet(Shape shape, MemoryPool memory, long seed) {
+    public VisitedSet(Shape shape, MemoryPool memory, LongPredicate mayTake, long seed) {
+        this.memory = memory;
+        this.mayTake = mayTake;
         salt = HashCommon.murmurHash3(seed);
         sifted = new long[shape.words()];
         words = shape.words();
         hintBits = shape.hintBits();
         keyBits = Math.clamp(shape.stateBits(), MIN_KEY_BITS, Long.SIZE - hintBits);
         tailBytes = Math.max(0, shape.bytes() - Long.BYTES);
-        try {
-            for (int table = 0; table < TABLES; table++) {
-                long slots = (long) (TABLES + table) << (FIRST_SLOT_BITS - TABLE_BITS);
-                tables[table] = new QuotientTable(memory, slots, keyBits - TABLE_BITS - FIRST_SLOT_BITS, tailBytes);
-            }
-        } catch (RuntimeException e) {
-            close();
-            throw e;
+    }
+
+    /** Brings the next table into memory, and returns whether more remain. */
+    public boolean loadSome(ScratchFile disk) {
+        QuotientTable.Image image = images[loadedTables];
+        long firstSlots = (long) (TABLES + loadedTables) << (FIRST_SLOT_BITS - TABLE_BITS);
+        tables[loadedTables] = image == null
+                ? new QuotientTable(memory, firstSlots, keyBits - TABLE_BITS - FIRST_SLOT_BITS, tailBytes)
+                : image.load(memory, disk);
+        return ++loadedTables < TABLES;
+    }
+
+    public void loadAll(ScratchFile disk) {
+        while (loadedTables < TABLES) {
+            loadSome(disk);
         }
+    }
+
+    /** Moves the next table to disk, and returns whether more remain. */
+    public boolean evictSome(ScratchFile disk) {
+        images[loadedTables - 1] = tables[loadedTables - 1].evict(disk);
+        return --loadedTables > 0;
     }
 
     public long size() {
         return size;
     }
 
-    public long memoryBytes() {
-        return Arrays.stream(tables).mapToLong(QuotientTable::memoryBytes).sum();
+    /** Returns how many of its last states the latest {@link #keepNew} left as they were, since it could not grow. */
+    public int refused() {
+        return refused;
     }
 
     /** Adds the first {@code count} states, moves those that are new to the front, and returns how many they are. */
     public int keepNew(long[] states, int count) {
         int kept = 0;
+        refused = 0;
         for (int first = 0; first < count; first += Searches.CAPACITY) {
             int block = Math.min(Searches.CAPACITY, count - first);
-            makeRoom(block);
+            if (!makeRoom(block)) {
+                refused = count - first;
+                break;
+            }
             startSearches(states, first, block);
             kept = words == 1 ? addNarrow(states, first, block, kept) : addWide(states, first, block, kept);
         }
         size += kept;
         return kept;
+    }
+
+    /** Returns about this many states, at random. */
+    public long[] sample(int count) {
+        LongArrayList sample = new LongArrayList();
+        tables[0].sift(0, count, (key, tailAddress) -> {
+            decode(key >>> TABLE_BITS, tailAddress);
+            sample.addElements(sample.size(), sifted);
+            return false;
+        });
+        return sample.toLongArray();
     }
 
     /** Begins to pass over all states, in calls of {@link #sift}. */
@@ -106,13 +146,17 @@ public final class VisitedSet implements AutoCloseable {
         }
     }
 
-    private void makeRoom(int block) {
+    private boolean makeRoom(int block) {
         for (int table = 0; table < TABLES; table++) {
             while (!tables[table].hasRoomFor(block)) {
+                if (!mayTake.test(2 * tables[table].memoryBytes())) {
+                    return false;
+                }
                 tables[table] = tables[table].doubled();
                 siftedSlot *= table == siftedTable ? 2 : 1;
             }
         }
+        return true;
     }
 
     private void startSearches(long[] states, int first, int block) {
@@ -180,7 +224,8 @@ public final class VisitedSet implements AutoCloseable {
 
     @Override
     public void close() {
-        Arrays.stream(tables).filter(Objects::nonNull).forEach(QuotientTable::close);
-        Arrays.fill(tables, null);
+        for (; loadedTables > 0; loadedTables--) {
+            tables[loadedTables - 1].close();
+        }
     }
 }

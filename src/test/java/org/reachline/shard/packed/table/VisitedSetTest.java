@@ -3,6 +3,7 @@ package org.reachline.shard.packed.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,10 +19,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.shard.ScratchFile;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 
 class VisitedSetTest {
+    private static VisitedSet open(Shape shape, MemoryPool memory, long seed) {
+        VisitedSet visited = new VisitedSet(shape, memory, _ -> true, seed);
+        visited.loadAll(new ScratchFile(Path.of("unused")));
+        return visited;
+    }
+
     @ParameterizedTest
     @CsvSource({
         "1,0", "9,3", "17,0", "24,4", "33,7", "40,6", "48,0", "56,8", "64,0", "60,5", "64,16", "100,0", "121,7", "300,9"
@@ -32,7 +40,7 @@ class VisitedSetTest {
         SplittableRandom random = new SplittableRandom(stateBits);
         Set<BitSet> seen = new HashSet<>();
         List<BitSet> states = new ArrayList<>(List.of(new BitSet()));
-        try (VisitedSet visited = new VisitedSet(shape, memory, 1000L * hintBits)) {
+        try (VisitedSet visited = open(shape, memory, 1000L * hintBits)) {
             for (int round = 0; round < 150; round++) {
                 int count = random.nextInt(1000);
                 long[] batch = new long[count * shape.words()];
@@ -71,7 +79,7 @@ class VisitedSetTest {
             state.set(hintBits, random.nextBoolean());
             return state;
         };
-        try (VisitedSet visited = new VisitedSet(shape, new MemoryPool(1 << 28), stateBits)) {
+        try (VisitedSet visited = open(shape, new MemoryPool(1 << 28), stateBits)) {
             Predicate<BitSet> add = state -> visited.keepNew(Arrays.copyOf(state.toLongArray(), shape.words()), 1) == 1;
             Set<BitSet> all = Stream.generate(anyState).limit(20_000).collect(Collectors.toCollection(HashSet::new));
             assertThat(all).allMatch(add);
@@ -91,7 +99,7 @@ class VisitedSetTest {
 
     @Test
     void holdsEveryStateOfADenseEncoding() {
-        try (VisitedSet visited = new VisitedSet(new Shape(24, 0), new MemoryPool(1 << 28), 0)) {
+        try (VisitedSet visited = open(new Shape(24, 0), new MemoryPool(1 << 28), 0)) {
             for (int pass = 0; pass < 2; pass++) {
                 for (long first = 0; first < 1 << 24; first += 1 << 16) {
                     assertThat(visited.keepNew(
@@ -105,7 +113,7 @@ class VisitedSetTest {
     @Test
     void givesUpWhenThePoolIsEmptyAndReturnsItsMemory() {
         MemoryPool memory = new MemoryPool(1 << 18);
-        try (VisitedSet visited = new VisitedSet(new Shape(60, 0), memory, 0)) {
+        try (VisitedSet visited = open(new Shape(60, 0), memory, 0)) {
             assertThatThrownBy(
                             () -> visited.keepNew(LongStream.range(0, 100_000).toArray(), 100_000))
                     .isInstanceOf(NoVerdictException.class)

@@ -55,3 +55,8 @@ The chain's nine minutes are long. A tighter rule would also end the tail of `ka
 
 The timers and buffers in the message come from a random walk, not from the tables, which are freed by then. They are ranges, and
 not measured shares of the memory.
+
+## A design for packed states alone
+
+7ef2f6f sends cold partitions of packed states to disk. It answered `kanban8` with 96 MiB in 63 s, and 280 MB were resident.
+It serves only untimed tasks, and slices serve both kinds, so it was not adopted. It is the faster of the two on that net.

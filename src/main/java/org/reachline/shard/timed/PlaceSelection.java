@@ -86,34 +86,36 @@ final class PlaceSelection {
     Division divide(int owners, byte[] currentFunction) {
         double wanted = 1 / (SHARDS_PER_OWNER * owners);
         BitSet current = BitSet.valueOf(currentFunction);
-        columns.values().stream()
-                .filter(column -> current.get(column.placeClass()))
-                .forEach(this::choose);
+        chooseOnly(current);
         if (weights.length == 0 || (!current.isEmpty() && collisions(null) <= wanted / TOLERANCE)) {
             return new Division(currentFunction, shares());
         }
         double before = current.isEmpty() ? 1 : collisions(null);
-        chosen.clear();
-        cut.clear();
-        Arrays.fill(hashes, 0);
+        chooseOnly(new BitSet());
         double collisions = 1;
         while (collisions > wanted && chooseBest(collisions)) {
             collisions = collisions(null);
         }
         if (!current.isEmpty() && collisions > before * TOLERANCE) {
-            Arrays.fill(hashes, 0);
-            columns.values().stream()
-                    .filter(column -> current.get(column.placeClass()))
-                    .forEach(this::choose);
+            chooseOnly(current);
             return new Division(currentFunction, shares());
         }
         return new Division(chosen.toByteArray(), shares());
     }
 
+    private void chooseOnly(BitSet placeClasses) {
+        chosen.clear();
+        cut.clear();
+        Arrays.fill(hashes, 0);
+        columns.values().stream()
+                .filter(column -> placeClasses.get(column.placeClass()))
+                .forEach(this::choose);
+    }
+
     private boolean chooseBest(double collisions) {
         Column best = null;
         double bestScore = 0;
-        for (Column column : List.copyOf(columns.values())) {
+        for (Column column : columns.values()) {
             if (chosen.get(column.placeClass())) {
                 continue;
             }

@@ -96,14 +96,15 @@ final class MethodRace implements Budget {
         knownStates = known;
         while (true) {
             run.throwIfCancelled();
-            Standing standing = standing();
+            boolean tracing = searchIsTracing();
+            Standing standing = standing(tracing);
             if (run.exploring() && run.explore().outcome().isDone()) {
                 requireLastChance(run.explore().outcome(), standing);
                 return;
             }
             int cores = run.cores();
-            steerSearch(standing, cores);
-            if (!searchIsTracing() && policy.mayCompose(standing, cores)) {
+            steerSearch(standing, cores, tracing);
+            if (!tracing && policy.mayCompose(standing, cores)) {
                 return;
             }
             awaitSearchBriefly();
@@ -116,13 +117,13 @@ final class MethodRace implements Budget {
     }
 
     /** A composition that has long found no more states promises nothing, and neither does one that a search has passed. */
-    private Standing standing() {
+    private Standing standing(boolean tracing) {
         Progress search = run.searchProgress();
         searchCost.observe(search, run.cores());
         boolean stalled = composedNanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
         return new Standing(
                 TimeUnit.NANOSECONDS.toMillis(composedNanos),
-                stalled || searchIsTracing() ? 0 : knownStates,
+                stalled || tracing ? 0 : knownStates,
                 search.cpuMillis(),
                 search.states());
     }
@@ -134,9 +135,9 @@ final class MethodRace implements Budget {
                 && run.searchProgress().phase() == Progress.Phase.TRACING;
     }
 
-    private void steerSearch(Standing standing, int cores) {
+    private void steerSearch(Standing standing, int cores, boolean tracing) {
         run.showComposition(standing.composedMillis(), policy.compositionLeadsGroups(standing));
-        boolean maySearch = searchIsTracing() || policy.maySearch(standing, cores);
+        boolean maySearch = tracing || policy.maySearch(standing, cores);
         if (maySearch || run.exploring()) {
             long millis = standing.composedMillis() + standing.searchedMillis() / Math.max(1, cores);
             if (millis >= nextSparingMillis || cores != sparingCores) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.TaskSpaces;
 import org.reachline.compose.Compositions;
 import org.reachline.explore.node.LocalExplorer;
+import org.reachline.model.Transition;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
@@ -30,12 +32,16 @@ import org.reachline.testing.Outcomes;
 class MethodAgreementTest {
     private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
     private static final long SEEDS = Long.getLong("reachline.seeds", 3_000);
+    /** No count of a task is compared once composition declines it, so that must stay rare. */
+    private static final int SEEDS_PER_DECLINED_PATH = 10_000;
+
     private static final int FAILURES_SHOWN = 3;
     private static final CheckOptions EXPLORE =
             new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
 
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Compositions compositions = new Compositions(memory);
+    private final AtomicInteger declinedPaths = new AtomicInteger();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -49,6 +55,7 @@ class MethodAgreementTest {
             assertThat(failures.stream().limit(FAILURES_SHOWN))
                     .as("%d of %d models disagree", failures.size(), SEEDS)
                     .isEmpty();
+            assertThat(declinedPaths.longValue()).isLessThanOrEqualTo(1 + SEEDS / SEEDS_PER_DECLINED_PATH);
         }
     }
 
@@ -74,8 +81,7 @@ class MethodAgreementTest {
         DenseModels.Sample sample = wholeLanguage ? DenseModels.sampleOfWholeLanguage(seed) : DenseModels.sample(seed);
         CanonicalTask canonical = CanonicalTask.of(sample.task());
         try {
-            Map<String, Outcome> outcomes =
-                    composeUnlessDeclined(CanonicalTask.decode(canonical.bytes()), wholeLanguage);
+            Map<String, Outcome> outcomes = composeUnlessDeclined(CanonicalTask.decode(canonical.bytes()));
             outcomes.put(
                     "explored",
                     explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
@@ -88,15 +94,24 @@ class MethodAgreementTest {
     }
 
     /** Composition declines anytime transitions with a deadline, and the paths to a very few standstills. */
-    private Map<String, Outcome> composeUnlessDeclined(Task task, boolean wholeLanguage) {
+    private Map<String, Outcome> composeUnlessDeclined(Task task) {
         try {
             return compositions.of(task);
         } catch (NoVerdictException failure) {
-            String declined = wholeLanguage ? "use --method explore" : "standstill; use --method explore";
-            if (failure.getMessage().endsWith(declined)) {
-                return new HashMap<>();
+            if (failure.getMessage().endsWith("standstill; use --method explore")) {
+                declinedPaths.incrementAndGet();
+            } else if (!failure.getMessage().contains("anytime transition") || !hasAnytimeDeadline(task)) {
+                throw failure;
             }
-            throw failure;
+            return new HashMap<>();
         }
+    }
+
+    private static boolean hasAnytimeDeadline(Task task) {
+        return task.model().configurations().stream()
+                .flatMap(configuration -> configuration.transitions().stream())
+                .filter(Transition::anytime)
+                .flatMap(transition -> transition.takes().stream())
+                .anyMatch(Transition.Take::hasDeadline);
     }
 }

@@ -97,6 +97,9 @@ public final class CanonicalTask {
 
     /** Turns a witness of the decoded task into one of the original task. */
     public Witness restore(Witness witness) {
+        if (witness.entry() == Witness.UNKNOWN_ENTRY) {
+            return Witness.untraced(restore(witness.goal()), witness.path());
+        }
         int entry = order.configurations().original(witness.entry());
         int current = entry;
         List<Move> moves = new ArrayList<>();
@@ -111,7 +114,7 @@ public final class CanonicalTask {
                 }
             }
         }
-        return new Witness(restore(witness.goal()), entry, moves, witness.traceLeftOut());
+        return new Witness(restore(witness.goal()), entry, moves, witness.path());
     }
 
     private Goal restore(Goal goal) {

@@ -11,6 +11,11 @@ public record Outcome(boolean complete, List<Share> shares, List<Witness> witnes
         witnesses = Witness.withinLimit(witnesses);
     }
 
+    /** Whether no run with more memory or time could improve on it, so that it may be stored. */
+    public boolean definitive() {
+        return complete && witnesses.stream().noneMatch(witness -> witness.path() == Witness.Path.NOT_FOUND);
+    }
+
     /** Returns the same counts and witnesses with another account of the work. */
     public Outcome withWork(Work other) {
         return new Outcome(complete, shares, witnesses, other);

@@ -58,7 +58,7 @@ public record TimeScale(long unit) {
                 witness.moves().stream()
                         .map(move -> move.withDelay(move.delay() * unit))
                         .toList(),
-                witness.traceLeftOut());
+                witness.path());
     }
 
     private Transition shrink(Transition transition) {

@@ -10,25 +10,48 @@ import org.reachline.model.Move;
 
 /**
  * The claim that a state that meets the goal is reachable from the declared marking of the configuration {@code entry},
- * with a path to it unless that is too long to keep.
+ * with a path to it unless that is left out.
  *
- * @param traceLeftOut whether the path was too long; there are no moves then, and the claim stands
+ * <p>Only a path tells which of a task's entries leads to a goal. So a witness that never had one names {@link
+ * #UNKNOWN_ENTRY}, and proves its goal only to those who know that <em>all</em> the task's entries are reachable.
  */
-public record Witness(Goal goal, int entry, List<Move> moves, boolean traceLeftOut) {
+public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
     /** The most moves that the traces of one task, or of one result, have between them. */
     public static final int MAX_MOVES = 250_000;
 
+    /** Stands for at least one of the task's entries. It is no configuration's index. */
+    public static final int UNKNOWN_ENTRY = -1;
+
+    /** Whether the moves are there, or why not. */
+    public enum Path {
+        WHOLE,
+        /** It would exceed the limit on moves. */
+        TOO_LONG,
+        /** The search for it ran out of memory or time, so another may find it. */
+        NOT_FOUND
+    }
+
     public Witness {
-        checkArgument(!traceLeftOut || moves.isEmpty(), "a trace that is left out has no moves");
+        checkArgument(path == Path.WHOLE || moves.isEmpty(), "a trace that is left out has no moves");
+        checkArgument(path != Path.WHOLE || entry != UNKNOWN_ENTRY, "a path starts at an entry");
     }
 
     public Witness(Goal goal, int entry, List<Move> moves) {
-        this(goal, entry, moves, false);
+        this(goal, entry, moves, Path.WHOLE);
     }
 
-    /** Returns the witness of a goal whose path would exceed {@link #MAX_MOVES}. */
-    public static Witness withoutTrace(Goal goal, int entry) {
-        return new Witness(goal, entry, List.of(), true);
+    /** Returns the witness of a goal that a search has met, and to which no path is known. */
+    public static Witness untraced(Goal goal, Path why) {
+        return new Witness(goal, UNKNOWN_ENTRY, List.of(), why);
+    }
+
+    public boolean traceLeftOut() {
+        return path != Path.WHOLE;
+    }
+
+    /** Returns the same claim without its moves, which are too many to keep. */
+    public Witness withoutMoves() {
+        return traceLeftOut() ? this : new Witness(goal, entry, List.of(), Path.TOO_LONG);
     }
 
     /** Returns the same witnesses in the same order, of which the shortest keep their traces, up to the limit. */
@@ -44,7 +67,7 @@ public record Witness(Goal goal, int entry, List<Move> moves, boolean traceLeftO
             Witness witness = limited.get(index);
             moves += witness.moves.size();
             if (moves > MAX_MOVES) {
-                limited.set(index, withoutTrace(witness.goal, witness.entry));
+                limited.set(index, witness.withoutMoves());
             }
         }
         return List.copyOf(limited);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -34,29 +35,46 @@ final class PathBuilder {
         interpreter = new Interpreter(graph.keys().nets().task().model());
     }
 
-    /** A state of the visit meets the goal. */
-    Witness build(Goal goal, int lastVisit) {
-        int at = lastVisit;
-        Layout layout = open(at);
+    /** Begins the path to a state of a visit that meets the goal. */
+    Walk begin(Goal goal, int visit) {
+        Layout layout = open(visit);
         State state = goal.kind() == Goal.Kind.STANDSTILL
-                ? standstills.find(key, layout, moves, log.visit(at).set()).orElseThrow()
+                ? standstills.find(key, layout, moves, log.visit(visit).set()).orElseThrow()
                 : graph.pick(
                         key,
                         layout,
-                        log.visit(at).set(),
+                        log.visit(visit).set(),
                         subset -> goal.kind() != Goal.Kind.DEADLOCK || graph.anyDeadlock(moves, subset));
-        List<Move> backwards = new ArrayList<>();
-        while ((at = parentOf(at, state)) != VisitLog.NONE) {
-            if (backwards.size() == Witness.MAX_MOVES) {
-                return Witness.withoutTrace(
-                        goal, graph.keys().nets().task().entries().getFirst());
+        return new Walk(goal, visit, state);
+    }
+
+    /** A path that is being built, from its end. */
+    final class Walk {
+        private final Goal goal;
+        private final List<Move> backwards = new ArrayList<>();
+        private int visit;
+        private State state;
+
+        private Walk(Goal goal, int visit, State state) {
+            this.goal = goal;
+            this.visit = visit;
+            this.state = state;
+        }
+
+        /** Goes one move back, or returns the witness. */
+        Optional<Witness> stepBack(long mostMoves) {
+            visit = parentOf(visit, state);
+            if (visit == VisitLog.NONE) {
+                return Optional.of(new Witness(goal, state.configuration(), List.copyOf(backwards.reversed())));
+            }
+            if (backwards.size() >= mostMoves) {
+                return Optional.of(Witness.untraced(goal, Witness.Path.TOO_LONG));
             }
             State target = state;
-            state = graph.pick(key, open(at), log.visit(at).set(), subset -> leadsTo(subset, target));
+            state = graph.pick(key, open(visit), log.visit(visit).set(), subset -> leadsTo(subset, target));
             backwards.add(interpreter.moveBetween(state, target).orElseThrow());
-            log.collectIfDue(markings);
+            return Optional.empty();
         }
-        return new Witness(goal, state.configuration(), List.copyOf(backwards.reversed()));
     }
 
     /** Returns the shallowest visit that has a predecessor of a state of a visit, or none for an entry state. */

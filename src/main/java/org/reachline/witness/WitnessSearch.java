@@ -5,10 +5,13 @@ import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.symbolic.RecordTable.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Sighting;
 import org.reachline.symbolic.Layout;
@@ -27,8 +30,8 @@ import org.reachline.task.Witness;
  *
  * <p>It would visit every state in the end, but the {@link SearchOrder} makes that very rare.
  */
-public final class WitnessSearch implements AutoCloseable {
-    private static final int VISITS_PER_SLICE = 256;
+final class WitnessSearch implements AutoCloseable {
+    private static final int STEPS_PER_SLICE = 256;
 
     private final MemoryAccount memory;
     private final SetGraph graph;
@@ -46,11 +49,18 @@ public final class WitnessSearch implements AutoCloseable {
     /** By a marking's tag: the last of its arrivals that are not yet visited. */
     private final IntArrayList lastArrivals = IntArrayList.of(VisitLog.NONE);
 
-    private long movesLeft = Witness.MAX_MOVES;
+    /** The goals that a visit has met, and whose paths are not yet begun. */
+    private final Queue<Reached> reached = new ArrayDeque<>();
+
+    private PathBuilder.@Nullable Walk walk;
+    private long movesLeft;
     private boolean cutOff;
 
+    private record Reached(Goal goal, int visit) {}
+
     /** Each sighting is of a reachable state. Throws {@link org.reachline.task.NoVerdictException} without memory. */
-    public WitnessSearch(Task task, List<Sighting> sightings, MemoryPool pool) {
+    WitnessSearch(Task task, List<Sighting> sightings, MemoryPool pool, int mostMoves) {
+        movesLeft = mostMoves;
         sightings.forEach(sighting -> wanted.put(sighting.goal(), sighting));
         memory = new MemoryAccount(pool);
         try {
@@ -69,30 +79,40 @@ public final class WitnessSearch implements AutoCloseable {
     }
 
     /** Returns the witnesses so far. */
-    public List<Witness> found() {
+    List<Witness> found() {
         return List.copyOf(found);
     }
 
-    public boolean finished() {
-        return wanted.isEmpty();
+    boolean finished() {
+        return wanted.isEmpty() && reached.isEmpty() && walk == null;
     }
 
-    public long visits() {
+    long visits() {
         return log.size();
     }
 
-    /** Does a bounded amount of work, or builds some paths. */
-    public void advance() {
-        for (int visits = 0; visits < VISITS_PER_SLICE && !finished(); visits++) {
+    /** Does a bounded amount of work. */
+    void advance() {
+        for (int steps = 0; steps < STEPS_PER_SLICE && !finished(); steps++) {
             log.collectIfDue(markings);
-            int marking = order.next(wanted.values().iterator().next());
-            if (marking != NONE) {
-                visit(marking);
+            if (walk != null) {
+                walk.stepBack(movesLeft).ifPresent(this::endWalk);
+            } else if (!reached.isEmpty()) {
+                beginWalk(reached.remove());
             } else {
-                checkState(cutOff, "no path leads to a goal that was met");
-                wanted.keySet().forEach(this::leaveOutTrace);
-                wanted.clear();
+                visitNext();
             }
+        }
+    }
+
+    private void visitNext() {
+        int marking = order.next(wanted.values().iterator().next());
+        if (marking != NONE) {
+            visit(marking);
+        } else {
+            checkState(cutOff, "no path leads to a goal that was met");
+            wanted.keySet().forEach(this::leaveOutTrace);
+            wanted.clear();
         }
     }
 
@@ -125,23 +145,27 @@ public final class WitnessSearch implements AutoCloseable {
         graph.expand(key, moves, fresh, (target, layout, set) -> offer(visit, target, layout, set));
         for (Goal goal : met) {
             if (wanted.remove(goal) != null) {
-                reach(goal, visit, depth);
+                reached.add(new Reached(goal, visit));
             }
         }
     }
 
-    private void reach(Goal goal, int visit, int depth) {
-        if (depth > movesLeft) {
-            leaveOutTrace(goal);
+    private void beginWalk(Reached end) {
+        if (log.visit(end.visit()).depth() > movesLeft) {
+            leaveOutTrace(end.goal());
         } else {
-            found.add(paths.build(goal, visit));
-            movesLeft -= found.getLast().moves().size();
+            walk = paths.begin(end.goal(), end.visit());
         }
     }
 
+    private void endWalk(Witness witness) {
+        walk = null;
+        found.add(witness);
+        movesLeft -= witness.moves().size();
+    }
+
     private void leaveOutTrace(Goal goal) {
-        found.add(
-                Witness.withoutTrace(goal, graph.keys().nets().task().entries().getFirst()));
+        found.add(Witness.untraced(goal, Witness.Path.TOO_LONG));
     }
 
     private void offer(int parent, IntArrayList target, Layout layout, int set) {

@@ -5,21 +5,24 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 
-/** Answers tasks with the plain explorer, one at a time in a seeded order, on the test's thread. */
+/** Answers tasks with the plain explorer or another engine, one at a time in a seeded order, on the test's thread. */
 public final class ScriptedRunner implements TaskRunner {
     private static final int STATE_LIMIT = 20_000;
 
     private final List<Run> waiting = new ArrayList<>();
     private final List<Run> answered = new ArrayList<>();
     private final Random random;
+    private final Function<Task, Outcome> engine;
 
     public record Run(Task task, CompletableFuture<Answer> answer, AtomicBoolean confirmed) implements TaskRun {
         @Override
@@ -39,6 +42,11 @@ public final class ScriptedRunner implements TaskRunner {
     }
 
     public ScriptedRunner(long seed) {
+        this(seed, task -> PlainExplorer.explore(task, STATE_LIMIT));
+    }
+
+    public ScriptedRunner(long seed, Function<Task, Outcome> engine) {
+        this.engine = engine;
         random = new Random(seed);
     }
 
@@ -54,9 +62,7 @@ public final class ScriptedRunner implements TaskRunner {
             Run run = ready.get(random.nextInt(ready.size()));
             answered.add(run);
             try {
-                run.answer()
-                        .complete(
-                                new Answer(PlainExplorer.explore(run.task(), STATE_LIMIT), Source.EXPLORED, List.of()));
+                run.answer().complete(new Answer(engine.apply(run.task()), Source.EXPLORED, List.of()));
             } catch (NoVerdictException e) {
                 run.answer().completeExceptionally(e);
             }

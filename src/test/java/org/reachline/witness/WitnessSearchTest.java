@@ -43,7 +43,7 @@ class WitnessSearchTest {
                 .mapToInt(place -> marked.test(place.name()) ? 1 : 0)
                 .toArray();
         List<Sighting> sightings = List.of(new Sighting(new Goal(kind, 0, 0), marking));
-        try (WitnessSearch search = new WitnessSearch(task, sightings, new MemoryPool(64 << 20))) {
+        try (WitnessSearch search = new WitnessSearch(task, sightings, new MemoryPool(64 << 20), Witness.MAX_MOVES)) {
             while (!search.finished()) {
                 search.advance();
             }

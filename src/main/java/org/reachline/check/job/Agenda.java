@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
@@ -19,6 +20,7 @@ import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
 
 /**
@@ -27,6 +29,8 @@ import org.reachline.task.Witness;
  * <p>A group is answered for all the entries that it may have, in the hope that other groups confirm them. The answer
  * counts only if they do. When that cannot be known without the group's own answer, it is answered for its confirmed
  * entries alone.
+ *
+ * <p>A witness counts once its entry is confirmed. One that does not name its entry counts once all those of its task are.
  */
 final class Agenda {
     /** Limits the tasks and the replies that one job has others hold for it. */
@@ -37,18 +41,25 @@ final class Agenda {
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
     private final StandstillSearch standstills;
-    private final TraceBudget traces = new TraceBudget();
+    private final TraceBudget traces;
     private final Confirmations confirmations;
 
     /** By their entries, like everything else here that names a task. */
     private final Map<Set<Integer>, PartAnswer> answers = new LinkedHashMap<>();
 
     private final Map<Set<Integer>, String> failures = new LinkedHashMap<>();
+
+    /** The entries of which it cannot be told whether the line moves on from there, each with the error. */
+    private final Map<Integer, String> undecided = new LinkedHashMap<>();
+
     private final Set<Set<Integer>> narrowed = new HashSet<>();
     private final BitSet neverTaken = new BitSet();
 
     /** Complete answers whose unmet exits are not ruled out yet, because their groups may have further entries. */
     private final List<PartAnswer> withUnmetExits = new ArrayList<>();
+
+    /** Answers with a witness that does not count yet, because it may be owed to an unconfirmed entry. */
+    private final List<PartAnswer> withUnknownEntry = new ArrayList<>();
 
     /** For each group that may be entered, where it may be. It only shrinks. */
     private Map<Integer, Set<Integer>> possible;
@@ -59,7 +70,8 @@ final class Agenda {
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
-    Agenda(BuiltInProperties properties) {
+    Agenda(BuiltInProperties properties, TraceBudget traces) {
+        this.traces = traces;
         this.properties = properties;
         model = properties.watchedModel();
         groups = new KeepGroups(model);
@@ -74,8 +86,15 @@ final class Agenda {
         return ModelPart.cut(model, groups, entries, properties.seeksStandstill() ? this::isDeadEnd : null);
     }
 
+    /** If that cannot be told, either answer serves as long as the entry is never entered. */
     private boolean isDeadEnd(int entry) {
-        return !standstills.canMove(State.declared(model, entry));
+        try {
+            return !undecided.containsKey(entry) && !standstills.canMove(State.declared(model, entry));
+        } catch (NoVerdictException failure) {
+            undecided.put(
+                    entry, "configuration " + model.configurations().get(entry).name() + ": " + failure.getMessage());
+            return false;
+        }
     }
 
     /** Replays and names some findings, whose entries are confirmed. */
@@ -104,7 +123,9 @@ final class Agenda {
      * answers of the tasks that lead there, so that their findings are reported with it.
      */
     Optional<String> error(boolean stuck) {
-        return failures.entrySet().stream()
+        Stream<Map.Entry<Set<Integer>, String>> ofEntries =
+                undecided.entrySet().stream().map(entry -> Map.entry(Set.of(entry.getKey()), entry.getValue()));
+        return Stream.concat(failures.entrySet().stream(), ofEntries)
                 .filter(failure -> stuck
                         ? confirmations.entries().containsAll(failure.getKey())
                         : confirmations.areSettled(failure.getKey()))
@@ -140,7 +161,9 @@ final class Agenda {
     /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
     List<Item> plan() {
         ruleOutExits();
-        confirmations.probe(possible);
+        do {
+            confirmations.probe(possible);
+        } while (withUnknownEntry.removeIf(this::countsInFull));
         List<Item> items = items();
         if (items.stream().noneMatch(Item::needed)) {
             confirmations.byGroup().values().forEach(entries -> narrowed.add(Set.copyOf(entries)));
@@ -156,6 +179,19 @@ final class Agenda {
         if (answer.complete() && !unmetExits(answer).isEmpty()) {
             withUnmetExits.add(answer);
         }
+        if (answer.hasUnknownEntry()) {
+            withUnknownEntry.add(answer);
+        }
+    }
+
+    private boolean countsInFull(PartAnswer answer) {
+        boolean confirmed = confirmations.entries().containsAll(answer.part().entries());
+        if (confirmed) {
+            PartAnswer proved = answer.reachedFrom(model.initial());
+            answers.put(proved.part().entries(), proved);
+            proved.exits().forEach(confirmations::add);
+        }
+        return confirmed;
     }
 
     private List<Item> items() {

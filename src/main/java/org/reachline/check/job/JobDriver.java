@@ -55,19 +55,35 @@ final class JobDriver implements Job {
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
 
-    private JobDriver(JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+    private JobDriver(
+            JobLabel label,
+            ParsedModel parsed,
+            CheckOptions options,
+            TaskRunner runner,
+            Executor executor,
+            TraceBudget traces) {
         this.label = label;
         this.parsed = parsed;
         this.options = options.forTasks();
         this.runner = runner;
         steps = MoreExecutors.newSequentialExecutor(executor);
         properties = new BuiltInProperties(parsed);
-        agenda = new Agenda(properties);
+        agenda = new Agenda(properties, traces);
     }
 
     static JobDriver start(
             JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
-        JobDriver driver = new JobDriver(label, parsed, options, runner, executor);
+        return start(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES));
+    }
+
+    static JobDriver start(
+            JobLabel label,
+            ParsedModel parsed,
+            CheckOptions options,
+            TaskRunner runner,
+            Executor executor,
+            TraceBudget traces) {
+        JobDriver driver = new JobDriver(label, parsed, options, runner, executor, traces);
         driver.step(() -> {});
         if (options.timeLimitMillis() > 0) {
             driver.limitTime(options.timeLimitMillis());

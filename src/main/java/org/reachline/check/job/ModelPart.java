@@ -106,9 +106,9 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         int index = goal.kind() == Goal.Kind.EXIT ? switches.get(goal.index()) : goal.index();
         return new Witness(
                 new Goal(goal.kind(), configurations.get(goal.configuration()), index),
-                configurations.get(witness.entry()),
+                witness.entry() == Witness.UNKNOWN_ENTRY ? Witness.UNKNOWN_ENTRY : configurations.get(witness.entry()),
                 witness.moves().stream().map(this::lift).toList(),
-                witness.traceLeftOut());
+                witness.path());
     }
 
     private Move lift(Move move) {

@@ -19,6 +19,20 @@ record PartAnswer(ModelPart part, Map<Integer, Share> shares, Map<Integer, Reuse
         return !shares.isEmpty();
     }
 
+    boolean hasUnknownEntry() {
+        return witnesses.stream().anyMatch(witness -> witness.entry() == Witness.UNKNOWN_ENTRY);
+    }
+
+    /** Returns the same answer for one who knows that all the part's entries are reachable from {@code start}. */
+    PartAnswer reachedFrom(int start) {
+        List<Witness> proved = witnesses.stream()
+                .map(witness -> witness.entry() == Witness.UNKNOWN_ENTRY
+                        ? new Witness(witness.goal(), start, List.of(), witness.path())
+                        : witness)
+                .toList();
+        return new PartAnswer(part, shares, reuse, proved);
+    }
+
     /** Returns the witnesses of deadlocks and violations. */
     Stream<Witness> findings() {
         return witnesses.stream().filter(witness -> witness.goal().kind() != Goal.Kind.EXIT);

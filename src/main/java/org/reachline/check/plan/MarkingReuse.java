@@ -12,7 +12,7 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
-import org.reachline.witness.WitnessSearch;
+import org.reachline.witness.Tracer;
 
 /**
  * Keeps the markings that searches found, and answers from them the tasks that differ only in invariants and outgoing
@@ -36,30 +36,31 @@ final class MarkingReuse {
     }
 
     /**
-     * Returns nothing if the markings are not stored, or do not settle the task. Fails, as a search would, if the paths
-     * need too much memory.
+     * Returns nothing if the markings are not stored, do not settle the task, or leave too little memory for the paths.
+     * Another method may need less.
      */
     Optional<Answer> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
-        return results.markings(dynamics)
-                .map(kept -> new MarkingQuery(task, dynamics.numbering(), kept))
-                .filter(MarkingQuery::isExact)
-                .map(query -> Answer.reusing(
-                        new Outcome(true, query.shares(), trace(task, query.sightings(), run), Work.NONE)));
+        try {
+            return results.markings(dynamics)
+                    .map(kept -> new MarkingQuery(task, dynamics.numbering(), kept))
+                    .filter(MarkingQuery::isExact)
+                    .map(query -> new Outcome(true, query.shares(), trace(task, query.sightings(), run), Work.NONE))
+                    .filter(Outcome::definitive)
+                    .map(Answer::reusing);
+        } finally {
+            run.endTracing();
+        }
     }
 
     private List<Witness> trace(Task task, List<Sighting> sightings, PlannedRun run) {
-        if (sightings.isEmpty()) {
-            return List.of();
-        }
         WorkClock clock = new WorkClock();
-        try (WitnessSearch search = new WitnessSearch(task, sightings, memory)) {
-            for (long nanos = 0; !search.finished(); nanos += clock.lap()) {
+        try (Tracer tracer = new Tracer(task, sightings, memory, Witness.MAX_MOVES)) {
+            for (long nanos = 0; tracer.advance(); nanos += clock.lap()) {
                 run.throwIfCancelled();
                 run.showTracing(TimeUnit.NANOSECONDS.toMillis(nanos));
-                search.advance();
             }
-            return search.found();
+            return tracer.witnesses();
         }
     }
 }

@@ -74,9 +74,13 @@ final class PlannedRun implements TaskRun {
         composingAlone = alone;
     }
 
-    /** Says that the run only looks for paths from now on, and has taken this long over it. */
+    /** Says that the run only looks for paths, and has taken this long over it. */
     void showTracing(long millis) {
         tracing = new Progress(0, 0, Progress.Phase.TRACING, millis, 1, 0);
+    }
+
+    void endTracing() {
+        tracing = null;
     }
 
     @Override

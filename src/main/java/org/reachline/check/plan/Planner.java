@@ -133,7 +133,7 @@ public final class Planner implements AutoCloseable {
     }
 
     private Answer keep(byte[] task, Answer answer) {
-        if (answer.outcome().complete()) {
+        if (answer.outcome().definitive()) {
             results.putOutcome(task, answer.outcome());
         }
         return answer;

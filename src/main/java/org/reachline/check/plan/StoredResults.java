@@ -20,7 +20,7 @@ import org.reachline.task.Outcome;
  * on in the background.
  */
 final class StoredResults implements AutoCloseable {
-    private static final byte[] OUTCOME = "outcome 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MARKINGS = "markings 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
@@ -54,7 +54,7 @@ final class StoredResults implements AutoCloseable {
     }
 
     void putOutcome(byte[] task, Outcome outcome) {
-        checkArgument(outcome.complete(), "only a complete outcome may be stored");
+        checkArgument(outcome.definitive(), "only a definitive outcome may be stored");
         store.put(Bytes.concat(OUTCOME, task), Cbor.write(outcome));
     }
 

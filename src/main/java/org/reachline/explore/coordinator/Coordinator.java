@@ -23,6 +23,7 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
+import org.reachline.witness.Tracer;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
@@ -46,11 +47,15 @@ public final class Coordinator extends Actor {
     private final Ledger ledger = new Ledger();
     private final Handle handle;
     private final long startNanos;
+    private long heardNanos;
     private boolean proofTried;
     private boolean searching = true;
     private @Nullable Runnable restart;
-    private @Nullable Tracer tracer;
+    private @Nullable Tracing tracing;
     private @Nullable NoVerdictException noVerdict;
+
+    /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
+    private record Tracing(Tracer tracer, long mostVisits, Consumer<List<Witness>> then) {}
 
     /** The outcome is held back until {@code freed} completes. */
     public Coordinator(Session session, Assignment assignment, CheckpointLog log, CompletableFuture<Void> freed) {
@@ -92,6 +97,7 @@ public final class Coordinator extends Actor {
     }
 
     private void record(Status status) {
+        heardNanos = session.nanoTime();
         ledger.record(status);
         checkpoints.record(status);
         for (Note note : status.notes()) {
@@ -121,11 +127,16 @@ public final class Coordinator extends Actor {
 
     @Override
     protected long advance() {
-        if (tracer != null) {
-            tracer.advance();
+        if (tracing != null) {
+            traceSome(tracing);
             return 0;
         }
         recovery.advance();
+        if (searching && handle.progress().phase() == Progress.Phase.COUNTING) {
+            // A worker answers no poll while it counts one large set.
+            handle.show(ledger.counting(
+                    session.nanoTime() - heardNanos, handle.progress().usefulCores()));
+        }
         if (searching && handle.suspending() && handle.progress().phase() == Progress.Phase.RESTORING) {
             throw new InterruptedAttemptException("suspended");
         }
@@ -186,19 +197,30 @@ public final class Coordinator extends Actor {
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
-        handle.show(ledger.progress(Progress.Phase.TRACING, 1));
+        handle.show(ledger.traced(0));
         Runnable begin = () -> {
             waves.cancelAll();
-            tracer = new Tracer(session, goals, mostVisits, then);
+            Tracer tracer = new Tracer(
+                    session.space().task(), goals, session.environment().memory(), Witness.MAX_MOVES);
+            tracing = new Tracing(tracer, mostVisits, then);
         };
         roster.dismissAll(begin);
-        if (tracer == null) {
+        if (tracing == null) {
             waves.after(goals.isEmpty() ? 0 : TimeUnit.SECONDS.toNanos(1), begin);
         }
     }
 
+    private void traceSome(Tracing current) {
+        long beforeNanos = session.nanoTime();
+        boolean unfinished = current.tracer().advance();
+        handle.show(ledger.traced(session.nanoTime() - beforeNanos));
+        if (!unfinished || current.tracer().visits() > current.mostVisits()) {
+            current.then().accept(current.tracer().witnesses());
+        }
+    }
+
     private void giveUp(RuntimeException cause) {
-        List<Witness> found = tracer == null ? List.of() : tracer.found();
+        List<Witness> found = tracing == null ? List.of() : tracing.tracer().witnesses();
         leave();
         handle.fail(cause instanceof NoVerdictException limit ? limit.withWitnesses(found) : cause);
     }
@@ -206,8 +228,8 @@ public final class Coordinator extends Actor {
     private void leave() {
         searching = false;
         roster.dismissAll(() -> {});
-        if (tracer != null) {
-            tracer.close();
+        if (tracing != null) {
+            tracing.tracer().close();
         }
         end();
     }

@@ -116,13 +116,28 @@ final class Ledger {
     }
 
     Progress progress(Progress.Phase phase, int usefulCores) {
+        return progress(phase, usefulCores, busyNanos, latest.memoryBytes());
+    }
+
+    /** Returns the progress of workers that have counted for some time since they last answered. */
+    Progress counting(long unreportedNanos, int usefulCores) {
+        return progress(Progress.Phase.COUNTING, usefulCores, busyNanos + unreportedNanos, latest.memoryBytes());
+    }
+
+    private Progress progress(Progress.Phase phase, int usefulCores, long cpuNanos, long memoryBytes) {
         return new Progress(
                 Math.max(leastStates, latest.totalStates()),
                 latest.pendingMarkings(),
                 phase,
-                TimeUnit.NANOSECONDS.toMillis(busyNanos),
+                TimeUnit.NANOSECONDS.toMillis(cpuNanos),
                 usefulCores,
-                latest.memoryBytes());
+                memoryBytes);
+    }
+
+    /** Adds time that was spent on paths, and returns the progress. The workers have left, and hold nothing. */
+    Progress traced(long nanos) {
+        busyNanos += nanos;
+        return progress(Progress.Phase.TRACING, 1, busyNanos, 0);
     }
 
     /** Returns the manifest of this consistent cut, still without its files. */

@@ -6,8 +6,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Expectations;
 import org.reachline.check.Job;
@@ -66,7 +67,7 @@ final class JobDriverTest {
     @Test
     void randomWebsOfSwitchesGetTheAnswerOfWholeExploration() {
         for (int seed = 0; seed < MODELS; seed++) {
-            String text = web(new SplittableRandom(seed));
+            String text = SwitchWebs.text(seed);
             Job job = start(text, CheckOptions.DEFAULT);
             boolean speculate = seed % 2 == 0;
             runner.answerAll(run -> speculate || run.confirmed().get());
@@ -115,6 +116,32 @@ final class JobDriverTest {
         String text = GROUP.formatted(5, "Source", "c.done >= 6");
         Result.Complete result = Expectations.assertRight(check(text, CheckOptions.DEFAULT), Models.parse(text));
         assertThat(result.warnings()).extracting(Warning::kind).contains(Warning.Kind.NEVER_ENTERED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "transition ship : 1000000 * parts ->",
+                "anytime transition flood : -> 2000000000 * parts  transition ship : 2147483647 * parts ->"
+            })
+    void aConfigurationWhoseStandstillsCannotBeJudgedMattersOnlyIfItIsEntered(String transitions) {
+        String text = """
+                module Run { place a = 1, b, never  transition t : a[1, inf] -> b  transition u : b[1, inf] -> a }
+                module Store { place parts  anytime transition load : -> parts  %s }
+                configuration Main { instance r : Run }
+                configuration Manual { instance s : Store }
+                initial Main
+                switch go : Main -> Manual when r.%s
+                """;
+        assertThat(check(text.formatted(transitions, "never"), CheckOptions.DEFAULT))
+                .isInstanceOfSatisfying(Result.Complete.class, result -> {
+                    assertThat(result.states()).isEqualTo(2);
+                    assertThat(result.failedProperties()).isEmpty();
+                });
+        assertThat(check(text.formatted(transitions, "b"), CheckOptions.DEFAULT))
+                .isInstanceOfSatisfying(
+                        Result.Unanswered.class,
+                        result -> assertThat(result.error()).startsWith("configuration Manual: "));
     }
 
     @Test
@@ -167,28 +194,6 @@ final class JobDriverTest {
 
         assertThat(job.result().resultNow().status()).isEqualTo(Status.CANCELLED);
         assertThat(runner.ready(_ -> true)).isEmpty();
-    }
-
-    /** Eight small configurations and switches between any of them; some keep, and some guards are never true. */
-    private static String web(SplittableRandom random) {
-        StringBuilder text = new StringBuilder(
-                "initial C0 module Tank(n) { place left = 3, done  transition use : n * left -> done }");
-        text.append("module Part { place a = 1, b  transition t : a[1, 2] -> b }");
-        for (int index = 0; index < 8; index++) {
-            text.append("configuration C%s { instance p : Part instance t : Tank(%s) invariant i : t.done < 3 }"
-                    .formatted(index, random.nextInt(1, 4)));
-        }
-        for (int index = 0; index < 14; index++) {
-            text.append(" switch s%s : C%s -> C%s when t.done == %s and %s %s"
-                    .formatted(
-                            index,
-                            random.nextInt(8),
-                            random.nextInt(8),
-                            random.nextInt(3),
-                            random.nextBoolean() ? "p.a" : "p.b",
-                            random.nextInt(4) == 0 ? "keep p" : ""));
-        }
-        return text.toString();
     }
 
     private static CheckOptions failFast() {

@@ -1,0 +1,76 @@
+package org.reachline.witness;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.reachline.shard.Sighting;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+
+/**
+ * Finds the paths to some sighted goals, a slice at a time. It has a witness for each goal at any moment, so a lack of
+ * memory or time costs only traces. One thread uses it at a time.
+ */
+public final class Tracer implements AutoCloseable {
+    private final Task task;
+    private final List<Sighting> sightings;
+    private final MemoryPool memory;
+    private final int mostMoves;
+    private @Nullable WitnessSearch search;
+    private boolean finished;
+
+    /** Each sighting is of a reachable state. The paths may have {@code mostMoves} between them. */
+    public Tracer(Task task, List<Sighting> sightings, MemoryPool memory, int mostMoves) {
+        this.task = task;
+        this.sightings = sightings;
+        this.memory = memory;
+        this.mostMoves = mostMoves;
+        finished = sightings.isEmpty();
+    }
+
+    /** Does a bounded amount of work, and returns whether more is left. */
+    public boolean advance() {
+        if (finished) {
+            return false;
+        }
+        try {
+            if (search == null) {
+                search = new WitnessSearch(task, sightings, memory, mostMoves);
+            }
+            search.advance();
+            finished = search.finished();
+        } catch (NoVerdictException failure) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            finished = true;
+        }
+        return !finished;
+    }
+
+    public long visits() {
+        return search == null ? 0 : search.visits();
+    }
+
+    /** Returns a witness for each goal, with the paths that are found by now. */
+    public List<Witness> witnesses() {
+        Map<Goal, Witness> byGoal = new LinkedHashMap<>();
+        if (search != null) {
+            search.found().forEach(witness -> byGoal.put(witness.goal(), witness));
+        }
+        sightings.forEach(sighting ->
+                byGoal.putIfAbsent(sighting.goal(), Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND)));
+        return List.copyOf(byGoal.values());
+    }
+
+    @Override
+    public void close() {
+        if (search != null) {
+            search.close();
+        }
+    }
+}

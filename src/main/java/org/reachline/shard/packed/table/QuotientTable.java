@@ -37,6 +37,9 @@ final class QuotientTable implements AutoCloseable {
     private final long base;
     private long size;
 
+    /** Of {@link #size}, the keys that an unfinished sifting has removed. They make no room in the slots ahead of it. */
+    private long siftedOut;
+
     /** The slots are at least 128, and with the remainder's bits they tell all keys apart. */
     QuotientTable(MemoryPool memory, long slots, int remainderBits, int tailBytes) {
         this.memory = memory;
@@ -173,7 +176,7 @@ final class QuotientTable implements AutoCloseable {
             }
             long target = Math.max(home, free);
             if (filter.removes(keyOf(home, head), from + headBytes)) {
-                size--;
+                siftedOut++;
                 setHead(from, 0);
                 continue;
             }
@@ -185,6 +188,8 @@ final class QuotientTable implements AutoCloseable {
             }
             free = target + 1;
         }
+        size -= siftedOut;
+        siftedOut = 0;
         return END;
     }
 
@@ -222,6 +227,7 @@ final class QuotientTable implements AutoCloseable {
             free = target - allOnesIfUsed;
         }
         larger.size = size;
+        larger.siftedOut = siftedOut;
         close();
         return larger;
     }

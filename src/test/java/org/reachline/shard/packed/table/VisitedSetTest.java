@@ -90,6 +90,19 @@ class VisitedSetTest {
     }
 
     @Test
+    void statesThatArriveHalfwayThroughSiftingATableDoNotOverfillItsOtherHalf() {
+        for (int count = 100_000; count < 200_000; count += 20_000) {
+            try (VisitedSet visited = new VisitedSet(new Shape(40, 0), new MemoryPool(1 << 28), count)) {
+                visited.keepNew(LongStream.range(0, count).toArray(), count);
+                visited.startSifting();
+                visited.sift(count / 10, _ -> true);
+                assertThat(visited.keepNew(LongStream.range(count, 3L * count).toArray(), 2 * count))
+                        .isEqualTo(2 * count);
+            }
+        }
+    }
+
+    @Test
     void holdsEveryStateOfADenseEncoding() {
         try (VisitedSet visited = new VisitedSet(new Shape(24, 0), new MemoryPool(1 << 28), 0)) {
             for (int pass = 0; pass < 2; pass++) {

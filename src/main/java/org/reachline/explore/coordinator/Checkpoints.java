@@ -41,8 +41,12 @@ final class Checkpoints {
     private final Session session;
     private final Actor coordinator;
     private final CheckpointLog log;
+    private final Roster roster;
     private final Deque<Pointer> committed;
     private final Map<Pointer, List<StoredFile>> filesOf = new HashMap<>();
+
+    /** Log files that no checkpoint has, of workers that own nothing. Once they own shards again, they list them again. */
+    private final Set<StoredFile> idleLogs = new LinkedHashSet<>();
 
     /** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
     private @Nullable CheckpointId inDoubt;
@@ -54,7 +58,8 @@ final class Checkpoints {
     /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
     private record Draft(CheckpointId id, Manifest manifest, List<Seat> owners, List<List<StoredFile>> parts) {}
 
-    Checkpoints(Session session, Actor coordinator, CheckpointLog log) {
+    Checkpoints(Session session, Actor coordinator, CheckpointLog log, Roster roster) {
+        this.roster = roster;
         this.session = session;
         this.coordinator = coordinator;
         this.log = log;
@@ -91,7 +96,8 @@ final class Checkpoints {
 
     /** Returns the sweep for the owners' nodes, and deals with the garbage that they would miss. */
     private Sweep collectGarbage(CheckpointId next, List<Peer> ownersNodes) {
-        Set<StoredFile> superseded = new LinkedHashSet<>();
+        Set<StoredFile> superseded = new LinkedHashSet<>(idleLogs);
+        idleLogs.clear();
         while (committed.size() >= CheckpointLog.KEPT) {
             Pointer old = committed.removeLast();
             superseded.add(old.manifest());
@@ -104,9 +110,14 @@ final class Checkpoints {
                         .toList());
         Set<Peer> others = new LinkedHashSet<>(session.plan().spares());
         others.add(session.environment().self());
+        List<String> liveLogs = roster.ready().stream()
+                .map(seat -> CheckpointId.logPrefix(session.attempt(), seat.number()))
+                .toList();
         for (StoredFile file : superseded) {
             others.addAll(file.holders());
-            if (!sweep.removes(file.name()) && filesOf.keySet().containsAll(committed)) {
+            if (liveLogs.stream().anyMatch(file.name()::startsWith)) {
+                idleLogs.add(file);
+            } else if (!sweep.removes(file.name()) && filesOf.keySet().containsAll(committed)) {
                 // It is from the log of a worker that has left.
                 session.files().delete(file.name(), file.holders());
             }

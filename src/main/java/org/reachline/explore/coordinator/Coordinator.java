@@ -64,7 +64,7 @@ public final class Coordinator extends Actor {
         handle = new Handle(this, assignment.members(), freed);
         waves = new Waves(session, this, this::record);
         roster = new Roster(session, waves);
-        checkpoints = new Checkpoints(session, this, log);
+        checkpoints = new Checkpoints(session, this, log, roster);
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new Recovery(session, this, checkpoints, handle::members);
         startNanos = session.nanoTime();

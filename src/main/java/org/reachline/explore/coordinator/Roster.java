@@ -84,12 +84,12 @@ final class Roster {
         });
     }
 
-    /** Dismisses the ready workers but some. No wave is on its way through them, and they hold nothing. */
+    /** Dismisses the ready workers but some. No wave is on its way through them, and they hold nothing, so their loss is no fault. */
     void retain(Set<Seat> staying) {
         List<Seat> leaving =
                 ready.stream().filter(seat -> !staying.contains(seat)).toList();
         ready.retainAll(staying);
-        waves.send(leaving, new Order.Leave(), _ -> {});
+        waves.tell(leaving, new Order.Leave());
     }
 
     /** Abandons all that is under way, and dismisses every worker. */

@@ -55,6 +55,7 @@ final class SearchController {
     private Progress.Phase phase = Progress.Phase.PREPARING;
     private long savedNanos;
     private long savingNanos;
+    private long earlierSavingNanos;
 
     /** While shards move, one wave may count some of them twice. */
     private boolean moving;
@@ -260,17 +261,21 @@ final class SearchController {
     private boolean checkpointDue() {
         boolean alone = session.plan().spares().isEmpty()
                 && balancer.current().owners().stream().allMatch(session::isLocal);
+        // One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts.
         long interval = Math.max(
                 TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
-                (alone ? SEARCHING_ALONE_PER_SAVING : SEARCHING_PER_SAVING) * savingNanos);
+                alone
+                        ? SEARCHING_ALONE_PER_SAVING * savingNanos
+                        : SEARCHING_PER_SAVING * Math.min(savingNanos, earlierSavingNanos));
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending() || session.nanoTime() - savedNanos >= interval);
     }
 
     private void save() {
         boolean handingOver = parts.handle().suspending();
-        long heldNanos = session.nanoTime();
         poller.settle(_ -> {
+            // Until the cut, the workers took in their batches, which is no cost of the checkpoint.
+            long heldNanos = session.nanoTime();
             List<Seat> owners = balancer.current().owners();
             Manifest manifest = parts.ledger().cut(balancer.current().map().function(), handingOver);
             parts.waves()
@@ -279,6 +284,7 @@ final class SearchController {
                             parts.checkpoints().begin(manifest, owners),
                             _ -> poller.settle(_ -> {
                                 savedNanos = session.nanoTime();
+                                earlierSavingNanos = savingNanos;
                                 savingNanos = savedNanos - heldNanos;
                                 LoggerFactory.getLogger(SearchController.class)
                                         .debug("held {} ms for a checkpoint", savingNanos / 1_000_000);

@@ -45,8 +45,7 @@ final class Waves {
         if (!workers.stream().allMatch(session::isLocal)) {
             deadlines.put(number, session.nanoTime() + ANSWER_NANOS);
         }
-        int branches = Math.max(FEW_WORKERS, (int) Math.sqrt(workers.size()));
-        relay.pass(number, List.copyOf(workers), branches, order, status -> {
+        relay.pass(number, List.copyOf(workers), branchesFor(workers), order, status -> {
             deadlines.remove(number);
             listener.accept(status);
             then.accept(status);
@@ -54,10 +53,15 @@ final class Waves {
         relay.add(number, Status.NONE);
     }
 
-    /** Sends an order whose answer nobody waits for. */
+    /** Sends an order whose answer nobody waits for, to workers whose nodes may be gone. */
     void tell(List<Seat> workers, Order order) {
-        send(workers, order, _ -> {});
-        deadlines.remove(lastNumber);
+        int number = ++lastNumber;
+        new Relay(session.coordinator(), session::sendIfReachable)
+                .pass(number, List.copyOf(workers), branchesFor(workers), order, _ -> {});
+    }
+
+    private static int branchesFor(List<Seat> workers) {
+        return Math.max(FEW_WORKERS, (int) Math.sqrt(workers.size()));
     }
 
     void accept(Message.Report report) {

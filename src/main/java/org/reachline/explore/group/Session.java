@@ -67,15 +67,24 @@ public final class Session {
 
     /** Sends a message, and returns the bytes it puts on the network. A broken link fails the sender. */
     public int send(Actor sender, Seat to, Message message) {
+        return send(
+                to,
+                message,
+                cause -> sender.post(
+                        Message.Failure.interrupted("cannot reach " + to.node().name() + ": " + cause)));
+    }
+
+    /** Sends a message whose loss does no harm. */
+    public void sendIfReachable(Seat to, Message message) {
+        send(to, message, _ -> {});
+    }
+
+    private int send(Seat to, Message message, Consumer<Throwable> onFailure) {
         Envelope envelope = new Envelope(run, attempt, to.number(), message);
         if (isLocal(to)) {
             neighbours.accept(envelope);
             return 0;
         }
-        return environment.send(
-                to.node(),
-                envelope,
-                cause -> sender.post(
-                        Message.Failure.interrupted("cannot reach " + to.node().name() + ": " + cause)));
+        return environment.send(to.node(), envelope, onFailure);
     }
 }

@@ -3,6 +3,7 @@ package org.reachline.explore.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +21,15 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.message.Message;
+import org.reachline.explore.message.Order;
+import org.reachline.store.Cbor;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
 import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Transport;
 
 class NodeExplorerTest {
     private static final byte[] TASK = Grids.grid(6, 12);
@@ -74,12 +81,16 @@ class NodeExplorerTest {
                         });
     }
 
-    private void suspendPartWay() {
-        Exploration exploration = start(1, "a", "b", "c");
+    private static void awaitSomeStates(Exploration exploration) {
         while (exploration.progress().states() < 10_000
                 && !exploration.outcome().isDone()) {
             Thread.onSpinWait();
         }
+    }
+
+    private void suspendPartWay() {
+        Exploration exploration = start(1, "a", "b", "c");
+        awaitSomeStates(exploration);
         exploration.suspend();
         assertThatThrownBy(exploration.outcome()::join).hasCauseInstanceOf(InterruptedAttemptException.class);
         assertThat(committed).hasSize(1);
@@ -99,6 +110,28 @@ class NodeExplorerTest {
         Exploration second = start(2, "c", "d");
         Grids.assertExplored(second.outcome().join(), 6, 12);
         assertThat(nodes.get("c").storedRuns()).containsExactly("run");
+    }
+
+    @Test
+    void theLossOfANodeThatHasHandedOverItsStatesEndsNothing() {
+        Transport links = network.join("a");
+        CompletableFuture<Void> lost = new CompletableFuture<>();
+        Transport losingDismissed = Reflection.newProxy(Transport.class, (_, method, arguments) -> {
+            if (method.getName().equals("send")
+                    && Cbor.read((byte[]) arguments[2], Envelope.class).message() instanceof Message.Wave wave
+                    && wave.order() instanceof Order.Leave
+                    && lost.complete(null)) {
+                network.leave("b");
+            }
+            return method.invoke(links, arguments);
+        });
+        nodes.put("a", new NodeExplorer(losingDismissed, folder.resolve("a"), new MemoryPool(1 << 28), Grids.TASKS));
+        Exploration exploration = start(1, "a", "b");
+        awaitSomeStates(exploration);
+        exploration.resize(List.of(new Assignment.Member(MemoryNetwork.peer("a"), 1)));
+        lost.join();
+        assertThat(exploration.progress().phase()).isEqualTo(Progress.Phase.SEARCHING);
+        Grids.assertExplored(exploration.outcome().join(), 6, 12);
     }
 
     @Test

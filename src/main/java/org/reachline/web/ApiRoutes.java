@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
-import org.reachline.cluster.JobService;
 import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.protocol.JobService;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
@@ -57,6 +57,7 @@ final class ApiRoutes {
                         (context, _) -> Replies.send(context, jobs.status().join())));
         routes.get(ALIVE, taking(List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT)));
         routes.get("/metrics", taking(List.of(), this::metrics));
+        new BulkRoutes(jobs, uploads).addTo(routes);
         routes.exception(HttpResponseException.class, ApiErrors::reply);
         routes.exception(Exception.class, ApiErrors::reply);
     }

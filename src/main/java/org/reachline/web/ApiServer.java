@@ -19,7 +19,7 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import org.reachline.cluster.JobService;
+import org.reachline.cluster.protocol.JobService;
 import org.reachline.transport.Credentials;
 
 /** Serves the API, the metrics and the web page, all behind the cluster's secret. Each request has a thread. */

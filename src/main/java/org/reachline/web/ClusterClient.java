@@ -1,14 +1,16 @@
 package org.reachline.web;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.javalin.http.HttpStatus;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
@@ -18,11 +20,13 @@ import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
-import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
+import org.reachline.store.Cbor;
 import org.reachline.transport.Credentials;
 import org.reachline.transport.Peer;
 
@@ -34,6 +38,7 @@ import org.reachline.transport.Peer;
  */
 public final class ClusterClient implements AutoCloseable {
     private final Failover members;
+    private final JobUploads uploads;
 
     public ClusterClient(ClusterFile cluster) {
         this(cluster, new Patience(System::nanoTime));
@@ -41,12 +46,13 @@ public final class ClusterClient implements AutoCloseable {
 
     ClusterClient(ClusterFile cluster, Patience patience) {
         members = new Failover(cluster, patience);
+        uploads = new JobUploads(members);
     }
 
     /** Does ahead of time the slow part of opening the first client. */
     public static void prepare() {
         Credentials.prepare();
-        Json.prepare(JobRequest.class);
+        Cbor.prepare(BulkMessages.Job.class);
     }
 
     /** Returns the address of the web page on a catalog member. */
@@ -54,14 +60,29 @@ public final class ClusterClient implements AutoCloseable {
         return Failover.address(member);
     }
 
-    /** Returns the job's id once it is durable. However often the request is repeated, its key makes it one job. */
-    public String submit(Submission submission) {
-        byte[] body = Json.write(JobRequest.of(submission)).getBytes(UTF_8);
-        if (body.length > JobRequest.LIMIT_BYTES) {
-            throw new TooLargeException(JobRequest.TOO_LARGE);
+    /**
+     * Packs a job on this thread, and completes with its id once it is durable. However often the request is repeated,
+     * its key makes it one job.
+     */
+    public CompletableFuture<String> submit(Submission submission) {
+        return uploads.submit(submission);
+    }
+
+    /** Waits at most this long until one of at most {@link JobUpdates#MAX_JOBS} jobs has ended or is not known. */
+    public JobUpdates updates(List<String> jobs, Duration wait, boolean withProgress) {
+        byte[] body = Cbor.write(new BulkMessages.Watch(jobs, wait.toMillis(), withProgress));
+        return readBulk(members.send(BulkMessages.UPDATES, body, wait), JobUpdates.class);
+    }
+
+    /** Reads a result of {@link #updates}. */
+    public static Result decode(Packed result) {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        try {
+            Json.transcode(new ByteArrayInputStream(result.unpack()), json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return read(members.send(ApiRoutes.ROOT + "/jobs", body, Duration.ZERO), Replies.Accepted.class)
-                .job();
+        return Json.readReply(json.toByteArray(), Result.class);
     }
 
     /** Waits for a job to end, for at most these whole seconds. */
@@ -96,6 +117,7 @@ public final class ClusterClient implements AutoCloseable {
 
     @Override
     public void close() {
+        uploads.close();
         members.close();
     }
 
@@ -110,10 +132,22 @@ public final class ClusterClient implements AutoCloseable {
         return read(response, type);
     }
 
+    static <T> T readBulk(HttpResponse<byte[]> response, Class<T> type) {
+        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
+            throw new RefusedException(
+                    "the cluster runs an earlier release: upgrade it, or use that release's command");
+        }
+        return Cbor.read(body(response), type);
+    }
+
     private static <T> T read(HttpResponse<byte[]> response, Class<T> type) {
+        return Json.readReply(body(response), type);
+    }
+
+    private static byte[] body(HttpResponse<byte[]> response) {
         if (!HttpStatus.forStatus(response.statusCode()).isSuccess()) {
             throw new RefusedException(Replies.Problem.in(response));
         }
-        return Json.readReply(response.body(), type);
+        return response.body();
     }
 }

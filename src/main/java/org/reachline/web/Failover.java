@@ -16,7 +16,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +23,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
@@ -33,14 +31,10 @@ import org.reachline.transport.Peer;
 
 /**
  * Repeats a request on one catalog member after another until one serves it, so every request must be safe to repeat.
- * A member that is dead, silent or cut off from the leader is passed over, and is asked last from then on. The others
- * take turns to be asked first, since one member alone would be slow to take in a night's models. Thread-safe.
+ * A member that is dead, silent or cut off from the leader is passed over, and is asked last from then on. Thread-safe.
  */
 final class Failover implements AutoCloseable {
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
-
-    /** A short command needs only one connection, and meets a silent member only if that is the first. */
-    private static final int REQUESTS_PER_TURN = 6;
 
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration PAUSE = Duration.ofMillis(200);
@@ -50,7 +44,6 @@ final class Failover implements AutoCloseable {
     private final Patience patience;
     private final HttpClient http;
     private final Set<Peer> failed = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger requests = new AtomicInteger();
 
     Failover(ClusterFile cluster, Patience patience) {
         this.cluster = cluster;
@@ -77,6 +70,12 @@ final class Failover implements AutoCloseable {
      * @param wait is how long the server is asked to hold the request
      */
     HttpResponse<byte[]> send(String path, byte @Nullable [] body, Duration wait) {
+        return send(path, body, body, wait);
+    }
+
+    /** Sends another body from the second try on, when the first may have taken effect. */
+    HttpResponse<byte[]> send(String path, byte @Nullable [] firstBody, byte @Nullable [] laterBody, Duration wait) {
+        byte[] body = firstBody;
         long startNanos = patience.nowNanos();
         Multiset<Peer> timeouts = HashMultiset.create();
         while (true) {
@@ -99,6 +98,7 @@ final class Failover implements AutoCloseable {
                             e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
                 }
                 failed.add(member);
+                body = laterBody;
             }
             if (patience.isExhausted(startNanos)) {
                 throw new UnavailableException("the cluster is unreachable: "
@@ -117,7 +117,6 @@ final class Failover implements AutoCloseable {
         Map<Boolean, List<Peer>> byFailure =
                 cluster.catalog().stream().collect(Collectors.partitioningBy(failed::contains));
         List<Peer> order = new ArrayList<>(requireNonNull(byFailure.get(false)));
-        Collections.rotate(order, -(requests.getAndIncrement() / REQUESTS_PER_TURN));
         order.addAll(requireNonNull(byFailure.get(true)));
         return order;
     }
@@ -128,7 +127,7 @@ final class Failover implements AutoCloseable {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret());
         if (body != null) {
-            request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body));
+            request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
         if (response.statusCode() == UNAVAILABLE) {

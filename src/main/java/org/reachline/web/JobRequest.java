@@ -19,15 +19,6 @@ record JobRequest(
     static final String TOO_LARGE =
             "a submission holds at most " + (LIMIT_BYTES >> 20) + " MiB of JSON; gzip a large PNML file";
 
-    static JobRequest of(Submission submission) {
-        return new JobRequest(
-                submission.key(),
-                submission.owner(),
-                submission.model(),
-                submission.sources(),
-                JobOptions.of(submission.options()));
-    }
-
     Submission resolve() {
         if (sources == null) {
             throw new IllegalArgumentException("sources are missing");

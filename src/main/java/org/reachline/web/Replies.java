@@ -12,8 +12,8 @@ import java.util.Objects;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.protocol.JobService;
 import org.reachline.report.Json;
 
 /** The JSON that the API answers with. Results and lists are written as they are sent, since they may be large. */

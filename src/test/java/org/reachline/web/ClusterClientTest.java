@@ -3,15 +3,18 @@ package org.reachline.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +30,10 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.cluster.protocol.SourcePart;
+import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.testing.Models;
 import org.reachline.transport.Credentials;
@@ -34,6 +41,7 @@ import org.reachline.transport.Peer;
 
 class ClusterClientTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
+    private static final int REVISION_BYTES = 350_000;
     private static final Submission SUBMISSION = new Submission(
             "key",
             "ada",
@@ -59,19 +67,79 @@ class ClusterClientTest {
         try (ServerSocket paused = listen();
                 ClusterClient client = client(
                         CREDENTIALS, System::nanoTime, closedPort(), paused.getLocalPort(), cutOffPort, healthyPort)) {
-            assertThat(client.submit(SUBMISSION)).isEqualTo("key");
+            assertThat(client.submit(SUBMISSION).join()).isEqualTo("key");
         }
         assertThat(cutOff.submissions).isEqualTo(healthy.submissions).containsExactly(Map.entry("key", SUBMISSION));
     }
 
     @Test
+    void uploadsWhatRevisionsShareOnceAlsoFromSeveralClients() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        int port = serve(jobs);
+        for (int first = 0; first < 200; first += 100) {
+            try (ClusterClient client = client(CREDENTIALS, System::nanoTime, port)) {
+                List<Submission> night = IntStream.range(first, first + 100)
+                        .mapToObj(ClusterClientTest::revision)
+                        .toList();
+                night.stream().map(client::submit).toList().forEach(CompletableFuture::join);
+                assertThat(jobs.submissions.values()).containsAll(night);
+            }
+        }
+        assertThat(jobs.receivedBytes)
+                .isEqualTo(
+                        jobs.parts.values().stream().mapToLong(SourcePart::size).sum());
+        assertThat(jobs.receivedBytes).isLessThan(200L * REVISION_BYTES / 5);
+    }
+
+    @Test
+    void sendsPartsAgainThatTheCatalogHasForgotten() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
+            client.submit(revision(1)).join();
+            jobs.parts.clear();
+            assertThat(jobs.submissions.get(client.submit(revision(2)).join())).isEqualTo(revision(2));
+        }
+    }
+
+    @Test
+    void aLostReplyCostsNoSecondUpload() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        jobs.acknowledge = _ -> {
+            jobs.acknowledge = CompletableFuture::completedFuture;
+            return CompletableFuture.failedFuture(new UnavailableException("the leader does not answer"));
+        };
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
+            assertThat(client.submit(revision(1)).join()).isEqualTo("r1");
+        }
+        assertThat(jobs.receivedBytes).isEqualTo(JobSpec.of(revision(1)).size());
+    }
+
+    @Test
+    void aRefusedJobHoldsUpNoOther() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        jobs.acknowledge = key -> key.equals("r3")
+                ? CompletableFuture.failedFuture(new RefusedException("no"))
+                : CompletableFuture.completedFuture(key);
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
+            assertThat(IntStream.range(1, 6)
+                            .mapToObj(number -> client.submit(revision(number)))
+                            .toList())
+                    .map(id -> id.exceptionally(Throwable::getMessage).join())
+                    .containsExactly("r1", "r2", "no", "r4", "r5");
+        }
+    }
+
+    @Test
     void followsAJobToItsEnd() throws IOException {
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(new FakeJobs()))) {
-            String job = client.submit(SUBMISSION);
+            String job = client.submit(SUBMISSION).join();
 
             assertThat(client.result(job, Duration.ZERO).status()).isEqualTo(Status.QUEUED);
             assertThat(client.sources(job)).isEqualTo(SUBMISSION.sources());
             assertThat(client.cancel(job).status()).isEqualTo(Status.CANCELLED);
+            JobUpdates updates = client.updates(List.of(job, "other"), Duration.ZERO, false);
+            assertThat(ClusterClient.decode(updates.ended().get(job))).isEqualTo(client.result(job, Duration.ZERO));
+            assertThat(updates.unknown()).containsExactly("other");
             assertThat(client.jobs(JobQuery.newest(5)))
                     .singleElement()
                     .matches(summary -> summary.status() == Status.CANCELLED);
@@ -89,7 +157,8 @@ class ClusterClientTest {
 
         try (ClusterClient member = client(CREDENTIALS, System::nanoTime, port);
                 ClusterClient stranger = client(Credentials.generate(), System::nanoTime, port)) {
-            assertThatThrownBy(() -> member.submit(SUBMISSION))
+            assertThatThrownBy(() -> member.submit(SUBMISSION).join())
+                    .cause()
                     .isInstanceOf(RefusedException.class)
                     .hasMessage("the queue is full");
             assertThatThrownBy(stranger::status)
@@ -117,7 +186,7 @@ class ClusterClientTest {
                 key -> new CompletableFuture<String>().completeOnTimeout(key, 4, TimeUnit.SECONDS));
         try (ClusterClient client = client(
                 CREDENTIALS, System::nanoTime, serve(members.get(0)), serve(members.get(1)), serve(members.get(2)))) {
-            assertThat(client.submit(SUBMISSION)).isEqualTo("key");
+            assertThat(client.submit(SUBMISSION).join()).isEqualTo("key");
         }
     }
 
@@ -126,7 +195,8 @@ class ClusterClientTest {
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(new FakeJobs()))) {
             for (int job = 0; job < 9; job++) {
                 String owner = job == 4 ? "a" : "a&b +";
-                client.submit(new Submission("j" + job, owner, "m", SUBMISSION.sources(), CheckOptions.DEFAULT));
+                client.submit(new Submission("j" + job, owner, "m", SUBMISSION.sources(), CheckOptions.DEFAULT))
+                        .join();
             }
             client.cancel("j1");
 
@@ -136,6 +206,17 @@ class ClusterClientTest {
             assertThat(client.jobs(new JobQuery(null, Set.of(), 1L, null, null, 5)))
                     .isEmpty();
         }
+    }
+
+    /** Its text does not compress, and has one byte more than that of all the others, at a place of its own. */
+    private static Submission revision(int number) {
+        byte[] text = new byte[REVISION_BYTES];
+        new SplittableRandom(1).nextBytes(text);
+        int edit = new SplittableRandom(number).nextInt(text.length);
+        byte[] edited =
+                Bytes.concat(Arrays.copyOf(text, edit), new byte[1], Arrays.copyOfRange(text, edit, text.length));
+        String name = "r" + number;
+        return new Submission(name, "ada", name, new Sources(name, Map.of(name, edited)), CheckOptions.DEFAULT);
     }
 
     private int serve(FakeJobs jobs) throws IOException {

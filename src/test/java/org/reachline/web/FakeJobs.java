@@ -2,6 +2,7 @@ package org.reachline.web;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,13 +14,19 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.JobService;
 import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobOutline;
+import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.cluster.protocol.SourcePart;
+import org.reachline.language.Sources;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 
@@ -31,13 +38,27 @@ final class FakeJobs implements JobService {
 
     final Map<String, Submission> submissions = new ConcurrentHashMap<>();
     final Map<String, Result> results = new ConcurrentHashMap<>();
+    final Map<String, SourcePart> parts = new ConcurrentHashMap<>();
+    long receivedBytes;
     int pagesLeft = Integer.MAX_VALUE;
 
     /** Decides the reply to a submission that has already been recorded. */
     volatile Function<String, CompletableFuture<String>> acknowledge = CompletableFuture::completedFuture;
 
     @Override
-    public CompletableFuture<String> submit(Submission submission) {
+    public synchronized CompletableFuture<String> submit(JobSpec job) {
+        receivedBytes += job.size();
+        job.sources().parts().stream()
+                .filter(part -> part.content() != null)
+                .forEach(part -> parts.put(part.digest(), part));
+        List<String> digests = job.sources().digests();
+        if (!parts.keySet().containsAll(digests)) {
+            return CompletableFuture.failedFuture(new MissingPartsException(digests.stream()
+                    .filter(digest -> !parts.containsKey(digest))
+                    .toList()));
+        }
+        Sources sources = new PackedSources("", digests.stream().map(parts::get).toList()).unpack();
+        Submission submission = new Submission(job.key(), job.owner(), job.model(), sources, job.options());
         submissions.put(submission.key(), submission);
         results.putIfAbsent(
                 submission.key(),
@@ -50,6 +71,18 @@ final class FakeJobs implements JobService {
         return results.containsKey(job)
                 ? CompletableFuture.completedFuture(Packed.ofValue(results.get(job))::open)
                 : CompletableFuture.failedFuture(new UnknownJobException(job));
+    }
+
+    @Override
+    public CompletableFuture<JobUpdates> updates(List<String> jobs, Duration wait, boolean withProgress) {
+        Map<String, Packed> ended = new HashMap<>();
+        results.forEach((job, result) -> {
+            if (jobs.contains(job) && !(result instanceof Result.Pending)) {
+                ended.put(job, Packed.ofValue(result));
+            }
+        });
+        return CompletableFuture.completedFuture(new JobUpdates(
+                ended, jobs.stream().filter(job -> !results.containsKey(job)).toList(), Map.of()));
     }
 
     @Override

@@ -1,23 +1,45 @@
 package org.reachline.cli.checking;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.language.ModelReader;
 import org.reachline.model.Model;
 import org.reachline.task.Progress;
 import org.reachline.web.ClusterClient;
 
-/** Follows any number of jobs on a cluster, which take turns on a few connections. Thread-safe. */
+/** Follows any number of jobs on a cluster, with one request at a time for all of them. Thread-safe. */
 public final class JobWatcher implements AutoCloseable {
-    private static final Duration TURN = Duration.ofSeconds(1);
+    /** The longest that a newly watched job waits to be asked about, and the time between reports of progress. */
+    private static final Duration TURN = Duration.ofMillis(500);
+
+    /** Lets results gather, since a request costs a member more than a result does. */
+    private static final Duration BETWEEN_REQUESTS = Duration.ofMillis(50);
+
+    private record Watch(CompletableFuture<Result> result, AtomicReference<Progress> progress) {}
 
     private final ClusterClient client;
-    private final ExecutorService threads = RequestThreads.create();
+    private final ExecutorService requests = RequestThreads.create();
+    private final ExecutorService decoders =
+            ThreadPools.queueing("result-", Runtime.getRuntime().availableProcessors());
+    private final Map<String, Watch> open = new LinkedHashMap<>();
+    private boolean polling;
 
     public JobWatcher(ClusterClient client) {
         this.client = client;
@@ -25,48 +47,81 @@ public final class JobWatcher implements AutoCloseable {
 
     /** Gets a job's result as it stands. */
     public Ticket peek(String job) {
-        return new Ticket(ask(job, Duration.ZERO), () -> Progress.NONE, () -> model(job));
+        CompletableFuture<Result> result = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return client.result(job, Duration.ZERO);
+                    } catch (UnknownJobException _) {
+                        return unknown(job);
+                    }
+                },
+                requests);
+        return new Ticket(result, () -> Progress.NONE, () -> model(job));
     }
 
     /** Gets a job's final result, once its id is known. */
     public Ticket await(CompletableFuture<String> job) {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
-        CompletableFuture<Result> result = job.thenCompose(id -> {
-            CompletableFuture<Result> last = new CompletableFuture<>();
-            poll(id, progress, last);
-            return last;
-        });
-        return new Ticket(result, progress::get, () -> model(job.join()));
+        return new Ticket(job.thenCompose(id -> watch(id, progress)), progress::get, () -> model(job.join()));
     }
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        requests.shutdownNow();
+        decoders.shutdownNow();
     }
 
-    private void poll(String job, AtomicReference<Progress> progress, CompletableFuture<Result> last) {
-        var _ = ask(job, TURN).whenComplete((result, failure) -> {
-            if (failure != null) {
-                last.completeExceptionally(failure);
-            } else if (result instanceof Result.Pending pending) {
-                progress.set(pending.progress());
-                poll(job, progress, last);
-            } else {
-                last.complete(result);
+    private synchronized CompletableFuture<Result> watch(String job, AtomicReference<Progress> progress) {
+        Watch watch = open.computeIfAbsent(job, _ -> new Watch(new CompletableFuture<>(), progress));
+        if (!polling) {
+            polling = true;
+            requests.execute(this::poll);
+        }
+        return watch.result();
+    }
+
+    private void poll() {
+        Stopwatch sinceProgress = Stopwatch.createStarted();
+        for (Map<String, Watch> asked = nextJobs(); !asked.isEmpty() && !requests.isShutdown(); asked = nextJobs()) {
+            boolean withProgress = sinceProgress.elapsed().compareTo(TURN) >= 0;
+            if (withProgress) {
+                sinceProgress.reset().start();
             }
-        });
+            try {
+                JobUpdates updates = client.updates(List.copyOf(asked.keySet()), TURN, withProgress);
+                asked.forEach((job, watch) -> update(job, watch, updates));
+                updates.unknown().forEach(job -> end(job, () -> unknown(job)));
+                Uninterruptibles.sleepUninterruptibly(BETWEEN_REQUESTS);
+            } catch (RuntimeException | Error failure) {
+                asked.keySet()
+                        .forEach(job -> end(job, () -> {
+                            throw new CompletionException(failure);
+                        }));
+            }
+        }
     }
 
-    private CompletableFuture<Result> ask(String job, Duration wait) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return client.result(job, wait);
-                    } catch (UnknownJobException e) {
-                        return new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage()));
-                    }
-                },
-                threads);
+    /** Returns the jobs that have been watched longest. */
+    private synchronized Map<String, Watch> nextJobs() {
+        polling = !open.isEmpty();
+        return ImmutableMap.copyOf(Iterables.limit(open.entrySet(), JobUpdates.MAX_JOBS));
+    }
+
+    private void update(String job, Watch watch, JobUpdates updates) {
+        Optional.ofNullable(updates.progress().get(job)).ifPresent(watch.progress()::set);
+        Optional.ofNullable(updates.ended().get(job)).ifPresent(packed -> end(job, () -> ClusterClient.decode(packed)));
+    }
+
+    private synchronized void end(String job, Supplier<Result> result) {
+        Watch watch = open.remove(job);
+        if (watch != null) {
+            var _ = watch.result().completeAsync(result, decoders);
+        }
+    }
+
+    private static Result unknown(String job) {
+        return new Result.Unanswered(
+                job, job, Status.INVALID, String.valueOf(new UnknownJobException(job).getMessage()));
     }
 
     private Model model(String job) {

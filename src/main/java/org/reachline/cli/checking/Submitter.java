@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.Submission;
+import org.reachline.concurrent.ThreadPools;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
@@ -17,7 +18,8 @@ public final class Submitter implements AutoCloseable {
     private final ClusterClient client;
     private final CheckOptions options;
     private final @Nullable Sources old;
-    private final ExecutorService threads = RequestThreads.create();
+    private final ExecutorService threads =
+            ThreadPools.queueing("pack-", Runtime.getRuntime().availableProcessors());
 
     public Submitter(ClusterClient client, CheckOptions options, @Nullable Sources old) {
         this.old = old;
@@ -28,13 +30,14 @@ public final class Submitter implements AutoCloseable {
     /** Completes with the job's id once the job is durable. */
     public CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
         return CompletableFuture.supplyAsync(
-                () -> client.submit(new Submission(
-                        UUID.randomUUID().toString(),
-                        owner(),
-                        model.toString(),
-                        reader.apply(model).withAgainst(old),
-                        options)),
-                threads);
+                        () -> client.submit(new Submission(
+                                UUID.randomUUID().toString(),
+                                owner(),
+                                model.toString(),
+                                reader.apply(model).withAgainst(old),
+                                options)),
+                        threads)
+                .thenCompose(Function.identity());
     }
 
     @Override

@@ -5,8 +5,8 @@ final class Footprint {
     /** A job's keys and its entry in the ledger, without its labels. */
     private static final int JOB_HEAP_BYTES = 1_500;
 
-    /** A part's key and its count of references. */
-    private static final int PART_HEAP_BYTES = 400;
+    /** A part's key, its size and its count of references. */
+    private static final int PART_HEAP_BYTES = 450;
 
     private long diskBytes;
     private long heapBytes;

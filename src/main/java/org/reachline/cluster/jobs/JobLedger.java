@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.JobEnding;
@@ -55,6 +57,7 @@ public final class JobLedger {
     private final LinkedHashMap<String, LedgerEntry> entries = new LinkedHashMap<>();
     private final Map<OwnersKey, LedgerEntry> byKey = new HashMap<>();
     private final Deque<LedgerEntry> ended = new ArrayDeque<>();
+    private Consumer<String> onEnd = _ -> {};
     private long nextSequence;
 
     public JobLedger(Catalog.Lead lead, Environment environment, LedgerLimits limits) {
@@ -80,7 +83,7 @@ public final class JobLedger {
 
     /**
      * Records a job, or finds the one with its owner and key, whose id may be another. Throws {@link RefusedException} if
-     * there is no room for it.
+     * there is no room for it, and {@link MissingPartsException} if it leaves out a part that is not stored.
      */
     public LedgerEntry submit(JobSpec spec) {
         LedgerEntry known = byKey.get(new OwnersKey(spec.owner(), spec.key()));
@@ -95,6 +98,7 @@ public final class JobLedger {
             return known;
         }
         admission.requireRoom(spec);
+        PackedSources.requireFits(parts.wholeSize(spec.sources().parts()));
         JobRecord job = new JobRecord(
                 spec.id(),
                 spec.key(),
@@ -106,8 +110,8 @@ public final class JobLedger {
                 environment.wallMillis(),
                 uptime.nowMillis());
         Map<String, byte[]> puts = new HashMap<>();
-        byte[] record = Records.write(
-                new StoredJob.Current(job, parts.store(spec.sources().parts(), puts)));
+        parts.store(spec.sources().parts(), puts);
+        byte[] record = Records.write(new StoredJob.Current(job, spec.sources().digests()));
         puts.put(JOB + job.id(), record);
         footprint.addJob(job, record.length);
         LedgerEntry entry = enter(job);
@@ -118,6 +122,11 @@ public final class JobLedger {
     /** Tells whether a submission's owner has used its key. */
     public boolean knowsKey(JobSpec spec) {
         return byKey.containsKey(new OwnersKey(spec.owner(), spec.key()));
+    }
+
+    /** Sets who is told the id of each job whose result has become durable. */
+    public void whenAnyEnds(Consumer<String> listener) {
+        onEnd = listener;
     }
 
     /** Gives a job its result, unless it has one. */
@@ -227,6 +236,7 @@ public final class JobLedger {
         footprint.addResult(end.bytes());
         admission.closed(entry.job());
         entry.ended().complete(end);
+        onEnd.accept(entry.job().id());
     }
 
     private void write(Map<String, byte[]> puts, Set<String> deletes, Runnable whenDurable) {

@@ -1,14 +1,18 @@
 package org.reachline.cluster.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.reachline.catalog.Catalog;
+import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.protocol.Packed;
-import org.reachline.store.Fingerprints;
+import org.reachline.cluster.protocol.SourcePart;
 
 /** The parts of all jobs' sources, each stored once under its digest for as long as a job names it. For one thread. */
 final class SourceParts {
@@ -18,25 +22,47 @@ final class SourceParts {
     private final Footprint footprint;
     private final Multiset<String> references = HashMultiset.create();
 
+    /** The bytes that each part takes in the catalog. */
+    private final Map<String, Integer> sizes = new HashMap<>();
+
     SourceParts(Catalog.Lead lead, Footprint footprint) {
         this.lead = lead;
         this.footprint = footprint;
-        lead.sizes(PREFIX).values().forEach(footprint::addPart);
+        lead.sizes(PREFIX).forEach((key, size) -> add(key.substring(PREFIX.length()), size));
     }
 
-    /** Adds those parts to a write that no job names yet, and returns the digests of all. */
-    List<String> store(List<Packed> parts, Map<String, byte[]> puts) {
-        List<String> digests = new ArrayList<>();
-        for (Packed part : parts) {
-            String digest = Fingerprints.of(part.bytes()).toString();
-            digests.add(digest);
-            if (references.add(digest, 1) == 0) {
-                byte[] value = Records.write(part);
-                footprint.addPart(value.length);
-                puts.put(PREFIX + digest, value);
+    /** Returns the size of some parts. Throws {@link MissingPartsException} if one is neither carried nor stored. */
+    long wholeSize(List<SourcePart> parts) {
+        Map<String, Integer> carried = new HashMap<>();
+        Set<String> missing = new LinkedHashSet<>();
+        long bytes = 0;
+        for (SourcePart part : parts) {
+            if (part.content() != null) {
+                carried.put(part.digest(), part.size());
+            }
+            Integer size = carried.getOrDefault(part.digest(), sizes.get(part.digest()));
+            if (size == null) {
+                missing.add(part.digest());
+            } else {
+                bytes += size;
             }
         }
-        return digests;
+        if (!missing.isEmpty()) {
+            throw new MissingPartsException(List.copyOf(missing));
+        }
+        return bytes;
+    }
+
+    /** Adds those parts to a write that no job names yet. A part of an earlier write is durable before this one is. */
+    void store(List<SourcePart> parts, Map<String, byte[]> puts) {
+        for (SourcePart part : parts) {
+            references.add(part.digest());
+            if (!sizes.containsKey(part.digest())) {
+                byte[] value = Records.write(requireNonNull(part.content()));
+                add(part.digest(), value.length);
+                puts.put(PREFIX + part.digest(), value);
+            }
+        }
     }
 
     /** Notes the parts of a job that an earlier lead stored. */
@@ -48,7 +74,7 @@ final class SourceParts {
     void release(List<String> digests, Set<String> deletes) {
         for (String digest : digests) {
             if (references.remove(digest, 1) == 1) {
-                lead.sizes(PREFIX + digest).values().forEach(footprint::removePart);
+                footprint.removePart(requireNonNull(sizes.remove(digest)));
                 deletes.add(PREFIX + digest);
             }
         }
@@ -56,5 +82,10 @@ final class SourceParts {
 
     Packed read(String digest) {
         return Records.read(Records.get(lead, PREFIX + digest), Packed.class);
+    }
+
+    private void add(String digest, int size) {
+        sizes.put(digest, size);
+        footprint.addPart(size);
     }
 }

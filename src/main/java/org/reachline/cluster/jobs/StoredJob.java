@@ -1,11 +1,14 @@
 package org.reachline.cluster.jobs;
 
 import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.cluster.protocol.SourcePart;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 
@@ -18,14 +21,43 @@ sealed interface StoredJob {
     PackedSources sources(Function<String, Packed> parts);
 
     static StoredJob read(byte[] bytes) {
-        return Records.version(bytes) == 1 ? Records.read(bytes, VersionOne.class) : Records.read(bytes, Current.class);
+        return switch (Records.version(bytes)) {
+            case 1 -> Records.read(bytes, VersionOne.class);
+            case 2 -> Records.read(bytes, VersionTwo.class);
+            default -> Records.read(bytes, Current.class);
+        };
     }
 
     record Current(JobRecord job, List<String> digests) implements StoredJob {
         @Override
         public PackedSources sources(Function<String, Packed> parts) {
             return new PackedSources(
-                    job.fingerprint(), digests.stream().map(parts).toList());
+                    job.fingerprint(),
+                    digests.stream()
+                            .map(digest -> new SourcePart(digest, parts.apply(digest)))
+                            .toList());
+        }
+    }
+
+    /** The parts are a table of contents and bundles of whole files; then the same of the old model, if any. */
+    record VersionTwo(JobRecord job, List<String> digests) implements StoredJob {
+        record Contents(String main, List<List<String>> bundles, Map<String, String> links) {}
+
+        @Override
+        public PackedSources sources(Function<String, Packed> parts) {
+            return PackedSources.of(unpack(digests.stream().map(parts).iterator()));
+        }
+
+        private static Sources unpack(Iterator<Packed> next) {
+            Contents contents = next.next().unpack(Contents.class);
+            Map<String, byte[]> files = new HashMap<>();
+            for (List<String> names : contents.bundles()) {
+                byte[][] bundle = next.next().unpack(byte[][].class);
+                for (int file = 0; file < bundle.length; file++) {
+                    files.put(names.get(file), bundle[file]);
+                }
+            }
+            return new Sources(contents.main(), files, contents.links(), next.hasNext() ? unpack(next) : null);
         }
     }
 

@@ -1,7 +1,12 @@
 package org.reachline.cluster.leader;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
@@ -18,6 +23,7 @@ import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
@@ -35,6 +41,9 @@ public final class Desk {
 
     private static final Duration REBOOT = Duration.ofMinutes(5);
 
+    /** One reply takes no further result once it holds this much. */
+    private static final int RESULT_BYTES_AT_ONCE = 2 << 20;
+
     private final Lead lead;
     private final JobLedger ledger;
     private final Catalog.Lead catalog;
@@ -47,6 +56,9 @@ public final class Desk {
 
     private final Runnable onAdmission;
 
+    /** The clients that wait for any of some jobs to end. */
+    private final Map<CompletableFuture<Void>, Set<String>> waiting = new LinkedHashMap<>();
+
     Desk(Lead lead, Catalog.Lead catalog, Scheduler scheduler, LostNodes lost, Runnable onAdmission) {
         this.lead = lead;
         this.ledger = lead.jobs();
@@ -57,6 +69,7 @@ public final class Desk {
         knowsAllNodesAtMillis =
                 lead.environment().nowMillis() + (ledger.newest().findAny().isPresent() ? REBOOT.toMillis() : 0);
         this.onAdmission = onAdmission;
+        ledger.whenAnyEnds(this::wake);
     }
 
     /** Completes with the job's id once it is durable. */
@@ -80,6 +93,28 @@ public final class Desk {
         return ledger.find(job)
                 .map(entry -> entry.ended().thenApply(_ -> true))
                 .orElse(CompletableFuture.completedFuture(false));
+    }
+
+    /** Completes when one of these jobs has ended or is not known. The caller completes it when it stops waiting. */
+    public CompletableFuture<Void> anyEnded(List<String> jobs) {
+        waiting.keySet().removeIf(CompletableFuture::isDone);
+        if (!jobs.stream()
+                .allMatch(job -> ledger.find(job)
+                        .filter(entry -> !entry.ended().isDone())
+                        .isPresent())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        waiting.put(end, Set.copyOf(jobs));
+        return end;
+    }
+
+    /** Results need no confirmation, since they never change. */
+    public CompletableFuture<JobUpdates> updates(List<String> jobs, boolean withProgress) {
+        JobUpdates updates = collectUpdates(jobs, withProgress);
+        return updates.ended().isEmpty()
+                ? confirmed(() -> collectUpdates(jobs, withProgress))
+                : CompletableFuture.completedFuture(new JobUpdates(updates.ended(), List.of(), updates.progress()));
     }
 
     /** Completes with a packed {@link Result}. */
@@ -115,6 +150,34 @@ public final class Desk {
                 lost.list(),
                 scheduler.backlog(),
                 scheduler.progress()));
+    }
+
+    private void wake(String job) {
+        waiting.forEach((end, jobs) -> {
+            if (jobs.contains(job)) {
+                end.complete(null);
+            }
+        });
+    }
+
+    private JobUpdates collectUpdates(List<String> jobs, boolean withProgress) {
+        Map<String, Packed> ended = new LinkedHashMap<>();
+        List<String> unknown = new ArrayList<>();
+        Map<String, Progress> progress = new LinkedHashMap<>();
+        long bytes = 0;
+        for (String job : jobs) {
+            LedgerEntry entry = ledger.find(job).orElse(null);
+            if (entry == null) {
+                unknown.add(job);
+            } else if (entry.ended().isDone() && bytes < RESULT_BYTES_AT_ONCE) {
+                Packed result = ledger.result(entry.job());
+                ended.put(job, result);
+                bytes += result.size();
+            } else if (withProgress) {
+                scheduler.progress(job).ifPresent(running -> progress.put(job, running));
+            }
+        }
+        return new JobUpdates(ended, unknown, progress);
     }
 
     private void requireNodes(int spread) {

@@ -7,22 +7,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.JobService;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.JobListing;
+import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.protocol.Message;
+import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
@@ -34,8 +32,6 @@ import org.reachline.transport.Transport;
 final class RemoteJobService implements JobService {
     /** Bounds the time that a call can lose on a leader that has stopped. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
-
-    private static final int LONGEST_LABEL = 4_096;
 
     /** The common pool may have one thread, on which a large answer would delay all the small ones. */
     private static final Executor DECODERS = ThreadPools.queueing("answer-", 8);
@@ -49,11 +45,19 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<String> submit(Submission submission) {
-        JobSpec job = JobSpec.of(submission);
-        return objection(job)
-                .<CompletableFuture<String>>map(CompletableFuture::failedFuture)
-                .orElseGet(() -> call(new Request.Submit(job), String.class));
+    public CompletableFuture<String> submit(JobSpec job) {
+        try {
+            job.requireValid();
+        } catch (TooLargeException | IllegalArgumentException objection) {
+            return CompletableFuture.failedFuture(objection);
+        }
+        return call(new Request.Submit(job), String.class);
+    }
+
+    @Override
+    public CompletableFuture<JobUpdates> updates(List<String> jobs, Duration wait, boolean withProgress) {
+        Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
+        return call(new Request.GetUpdates(jobs, now.toMillis(), withProgress), now, JobUpdates.class);
     }
 
     @Override
@@ -92,24 +96,6 @@ final class RemoteJobService implements JobService {
 
     CompletableFuture<Boolean> ready(boolean asMember) {
         return call(new Request.IsReady(asMember), Boolean.class);
-    }
-
-    private static Optional<RuntimeException> objection(JobSpec job) {
-        CheckOptions options = job.options();
-        if (job.size() > Message.MAX_CARGO_BYTES) {
-            return Optional.of(new TooLargeException(
-                    "the model's files take more than " + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed"));
-        }
-        if (Stream.of(job.key(), job.owner(), job.model())
-                .anyMatch(label -> label.isEmpty() || label.length() > LONGEST_LABEL)) {
-            return Optional.of(new IllegalArgumentException(
-                    "a job's key, owner and model name must each have 1 to " + LONGEST_LABEL + " characters"));
-        }
-        if (options.spread() < 0 || options.maxStates() <= 0 || options.checkpointMillis() <= 0) {
-            return Optional.of(new IllegalArgumentException(
-                    "the state limit and the checkpoint interval must be positive, and the spread not negative"));
-        }
-        return Optional.empty();
     }
 
     private <T> CompletableFuture<T> call(Request request, Class<T> type) {

@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
@@ -14,6 +15,8 @@ sealed interface Request {
         /** The result may be pending unless {@code ended} is set. */
         record Answer(Packed result, boolean ended) {}
     }
+
+    record GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) implements Request {}
 
     record Cancel(String job) implements Request {}
 

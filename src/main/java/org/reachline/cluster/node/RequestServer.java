@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +57,12 @@ final class RequestServer {
                                 ended -> atDesk(desk -> desk.result(job))
                                         .thenApply(result -> new Request.GetResult.Answer(result, ended)),
                                 loop);
+            case Request.GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) ->
+                term().leader()
+                        .desk()
+                        .anyEnded(jobs)
+                        .completeOnTimeout(null, waitMillis, TimeUnit.MILLISECONDS)
+                        .thenComposeAsync(_ -> atDesk(desk -> desk.updates(jobs, withProgress)), loop);
             case Request.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
             case Request.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
             case Request.GetSpec(String job) -> atDesk(desk -> desk.spec(job));

@@ -1,8 +1,10 @@
 package org.reachline.cluster.node;
 
+import java.util.List;
 import java.util.Objects;
 import org.reachline.check.Failures;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -14,6 +16,7 @@ record Response(Kind kind, byte[] body) {
         VALUE,
         REFUSED,
         CONFLICT,
+        MISSING_PARTS,
         UNKNOWN_JOB,
         UNAVAILABLE
     }
@@ -28,6 +31,7 @@ record Response(Kind kind, byte[] body) {
                 new Response(Kind.CONFLICT, Cbor.write(String.valueOf(conflict.getMessage())));
             case RefusedException refused ->
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
+            case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
             case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(unknown.job()));
             case Throwable other ->
                 new Response(
@@ -43,6 +47,7 @@ record Response(Kind kind, byte[] body) {
             case VALUE -> Cbor.read(body, type);
             case REFUSED -> throw new RefusedException(Cbor.read(body, String.class));
             case CONFLICT -> throw new ConflictException(Cbor.read(body, String.class));
+            case MISSING_PARTS -> throw new MissingPartsException(List.of(Cbor.read(body, String[].class)));
             case UNKNOWN_JOB -> throw new UnknownJobException(Cbor.read(body, String.class));
             case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));
         };

@@ -1,31 +1,58 @@
 package org.reachline.cluster.protocol;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.stream.Stream;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 
 /** A submission with its id, and with its files compressed. */
 public record JobSpec(String id, String key, String owner, String model, CheckOptions options, PackedSources sources) {
     private static final int ID_CHARACTERS = 20;
+    private static final int LONGEST_LABEL = 4_096;
+
+    public static JobSpec of(Submission submission) {
+        return of(submission, new SourcePacker());
+    }
+
+    public static JobSpec of(Submission submission, SourcePacker packer) {
+        return of(
+                submission.key(),
+                submission.owner(),
+                submission.model(),
+                submission.options(),
+                packer.pack(submission.sources()));
+    }
 
     /**
      * Derives the id from the whole submission. So an id never names another check, even if its job has expired and the
      * key is used again.
      */
-    public static JobSpec of(Submission submission) {
-        PackedSources sources = PackedSources.of(submission.sources());
+    public static JobSpec of(String key, String owner, String model, CheckOptions options, PackedSources sources) {
         Hasher hasher = Hashing.sha256().newHasher();
-        for (String text : List.of(submission.owner(), submission.key(), submission.model(), sources.fingerprint())) {
-            PackedSources.putText(hasher, text);
+        for (String text : List.of(owner, key, model, sources.fingerprint())) {
+            SourcePacker.putText(hasher, text);
         }
-        String id = hasher.putBytes(Cbor.write(submission.options()))
-                .hash()
-                .toString()
-                .substring(0, ID_CHARACTERS);
-        return new JobSpec(id, submission.key(), submission.owner(), submission.model(), submission.options(), sources);
+        String id = hasher.putBytes(Cbor.write(options)).hash().toString().substring(0, ID_CHARACTERS);
+        return new JobSpec(id, key, owner, model, options, sources);
+    }
+
+    /** Throws {@link TooLargeException} or {@link IllegalArgumentException} if no cluster could ever take this job. */
+    public void requireValid() {
+        sources.requireFits();
+        sources.requireWellFormed();
+        checkArgument(
+                Stream.of(key, owner, model).allMatch(label -> !label.isEmpty() && label.length() <= LONGEST_LABEL),
+                "a job's key, owner and model name must each have 1 to %s characters",
+                LONGEST_LABEL);
+        checkArgument(
+                options.spread() >= 0 && options.maxStates() > 0 && options.checkpointMillis() > 0,
+                "the state limit and the checkpoint interval must be positive, and the spread not negative");
     }
 
     public Submission unpack() {

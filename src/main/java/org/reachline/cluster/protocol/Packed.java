@@ -18,7 +18,12 @@ public record Packed(byte[] bytes) {
     }
 
     public byte[] unpack() {
-        return Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes)));
+        return Zstd.decompress(bytes, Math.toIntExact(plainSize()));
+    }
+
+    /** Returns the size that the bytes declare, or a negative number if they declare none. */
+    long plainSize() {
+        return bytes.length == 0 ? -1 : Zstd.getFrameContentSize(bytes);
     }
 
     /** Unpacks as it is read. */

@@ -1,81 +1,130 @@
 package org.reachline.cluster.protocol;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import java.util.ArrayList;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.language.Sources;
-import org.reachline.store.Checksum;
+import org.reachline.language.diagnostic.ModelException;
 
 /**
- * A model's files in a few compressed parts, however many files it has. A file's content decides which part holds it,
- * so two revisions have all parts in common but those of the edited files, and the catalog stores each part once.
+ * A model's files, joined and cut into a few compressed {@link Chunks}, however many files it has. Two revisions have
+ * all parts in common but those around their edits, and the catalog receives and stores each part once.
  *
- * @param fingerprint is equal for equal sources, however they were compressed
- * @param parts the {@link Contents}, and then each bundle of files that is not empty; then the same of the old model, if any
+ * @param fingerprint is equal for equal sources, however they were cut and compressed
+ * @param parts the {@link Contents}, and then each chunk; then the same of the old model, if any
  */
-public record PackedSources(String fingerprint, List<Packed> parts) {
-    /** More bundles would make an edit cheaper to store, and a model that shares nothing dearer to keep track of. */
-    private static final int BUNDLES = 16;
+public record PackedSources(String fingerprint, List<SourcePart> parts) {
+    /** The most that the parts may hold when they are unpacked. */
+    private static final int MAX_PLAIN_BYTES = 32 << 20;
 
-    /** The names of the files in each bundle, and all else that {@link Sources} has. */
-    record Contents(String main, List<List<String>> bundles, Map<String, String> links) {}
+    private static final int MAX_PARTS = 2 * (1 + Chunks.MOST_CHUNKS);
+    private static final int LONGEST_FINGERPRINT = 128;
 
-    public static PackedSources of(Sources sources) {
-        SortedMap<Integer, List<String>> bundles = new TreeMap<>();
-        sources.files()
-                .forEach((name, file) -> bundles.computeIfAbsent(
-                                Math.floorMod(Checksum.of(file), BUNDLES), _ -> new ArrayList<>())
-                        .add(name));
-        List<Packed> parts = new ArrayList<>();
-        parts.add(Packed.ofValue(new Contents(sources.main(), List.copyOf(bundles.values()), sources.links())));
-        for (List<String> names : bundles.values()) {
-            parts.add(Packed.ofValue(names.stream().map(sources.files()::get).toArray(byte[][]::new)));
+    /** The name and length of each file, in the order of their bytes, and all else that {@link Sources} has. */
+    record Contents(String main, List<String> names, List<Integer> lengths, Map<String, String> links, int chunks) {
+        static Contents of(Sources sources, int chunks) {
+            return new Contents(
+                    sources.main(),
+                    List.copyOf(sources.files().keySet()),
+                    sources.files().values().stream().map(file -> file.length).toList(),
+                    sources.links(),
+                    chunks);
         }
-        if (sources.against() == null) {
-            return new PackedSources(fingerprint(sources), parts);
-        }
-        PackedSources old = of(sources.against());
-        parts.addAll(old.parts());
-        return new PackedSources(fingerprint(sources) + old.fingerprint(), parts);
     }
 
+    public PackedSources {
+        requireNonNull(fingerprint, "fingerprint");
+        parts = List.copyOf(parts);
+    }
+
+    public static PackedSources of(Sources sources) {
+        return new SourcePacker().pack(sources);
+    }
+
+    /** Throws {@link TooLargeException} if a model's parts take this many bytes in all. */
+    public static void requireFits(long compressedBytes) {
+        if (compressedBytes > Message.MAX_CARGO_BYTES) {
+            throw new TooLargeException(
+                    "the model's files take more than " + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed");
+        }
+    }
+
+    /** Throws {@link TooLargeException} if the parts at hand are past a limit. */
+    public void requireFits() {
+        requireFits(size());
+        if (plainBytes() > MAX_PLAIN_BYTES) {
+            throw new TooLargeException(
+                    "the model's files take more than " + (MAX_PLAIN_BYTES >> 20) + " MiB; gzip a large PNML file");
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} if these parts could pass for those of another model. */
+    public void requireWellFormed() {
+        checkArgument(
+                !fingerprint.isEmpty() && fingerprint.length() <= LONGEST_FINGERPRINT && parts.size() <= MAX_PARTS,
+                "the model's files are not packed as they must be");
+        checkArgument(parts.stream().allMatch(SourcePart::matchesDigest), "a part does not match its digest");
+    }
+
+    /** Leaves only the digest of each part that a test does not accept. It tests them in order. */
+    public PackedSources carrying(Predicate<String> digests) {
+        return new PackedSources(
+                fingerprint,
+                parts.stream()
+                        .map(part -> digests.test(part.digest()) ? part : new SourcePart(part.digest(), null))
+                        .toList());
+    }
+
+    public List<String> digests() {
+        return parts.stream().map(SourcePart::digest).toList();
+    }
+
+    /** Needs every part. A client packed them and no member opened them, so it may throw {@link ModelException}. */
     public Sources unpack() {
-        return unpack(parts.iterator());
+        try {
+            requireFits();
+            return unpack(
+                    parts.stream().map(part -> requireNonNull(part.content())).iterator());
+        } catch (RuntimeException e) {
+            throw new ModelException("the submission", "its files cannot be unpacked: " + e.getMessage());
+        }
     }
 
     private static Sources unpack(Iterator<Packed> next) {
         Contents contents = next.next().unpack(Contents.class);
+        byte[] joined = Bytes.concat(Stream.generate(() -> next.next().unpack())
+                .limit(contents.chunks())
+                .toArray(byte[][]::new));
         Map<String, byte[]> files = new HashMap<>();
-        for (List<String> names : contents.bundles()) {
-            byte[][] bundle = next.next().unpack(byte[][].class);
-            for (int i = 0; i < bundle.length; i++) {
-                files.put(names.get(i), bundle[i]);
-            }
+        int start = 0;
+        for (int file = 0; file < contents.names().size(); file++) {
+            int length = contents.lengths().get(file);
+            Objects.checkFromIndexSize(start, length, joined.length);
+            files.put(contents.names().get(file), Arrays.copyOfRange(joined, start, start + length));
+            start += length;
         }
         return new Sources(contents.main(), files, contents.links(), next.hasNext() ? unpack(next) : null);
     }
 
+    /** Returns the bytes that it carries. */
     public int size() {
-        return parts.stream().mapToInt(Packed::size).sum();
+        return parts.stream().mapToInt(SourcePart::size).sum();
     }
 
-    static Hasher putText(Hasher hasher, String text) {
-        return hasher.putInt(text.length()).putUnencodedChars(text);
-    }
-
-    private static String fingerprint(Sources sources) {
-        Hasher hasher = putText(Hashing.sha256().newHasher(), sources.main())
-                .putInt(sources.files().size());
-        sources.files()
-                .forEach((name, file) ->
-                        putText(hasher, name).putInt(file.length).putBytes(file));
-        sources.links().forEach((from, to) -> putText(putText(hasher, from), to));
-        return hasher.hash().toString();
+    private long plainBytes() {
+        return parts.stream()
+                .flatMap(part -> Stream.ofNullable(part.content()))
+                .mapToLong(content -> Math.clamp(content.plainSize(), 0, Integer.MAX_VALUE))
+                .sum();
     }
 }

@@ -18,9 +18,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 
@@ -53,6 +56,36 @@ class JobLedgerTest {
                 assertThatThrownBy(() -> ledger.finish(submission("key", other)))
                         .hasMessageContaining("already used for a different job, " + job);
             }
+        }
+    }
+
+    @Test
+    void aJobMayLeaveOutOnlyPartsThatAreStoredOrOnTheirWay() throws IOException {
+        Sources sources = oneFile(200_000);
+        try (TestLedger ledger = TestLedger.form(folder, LedgerLimits.DEFAULT.withRetention(RETENTION))) {
+            JobSpec bare = withoutParts(submission("bare", sources));
+            assertThatThrownBy(() -> ledger.jobs.submit(bare))
+                    .isInstanceOfSatisfying(
+                            MissingPartsException.class,
+                            missing -> assertThat(missing.digests())
+                                    .isEqualTo(bare.sources().digests()));
+            ledger.jobs.submit(JobSpec.of(submission("whole", sources)));
+            JobRecord job = ledger.jobs.submit(bare).job();
+            ledger.finish(submission("whole", sources));
+            ledger.takeOver();
+            ledger.pass(RETENTION.plusMinutes(1));
+            assertThat(ledger.jobs.endedJobs()).isZero();
+            assertThat(ledger.jobs.spec(job).unpack().sources()).isEqualTo(sources);
+        }
+    }
+
+    @Test
+    void partsThatAreLeftOutCountTowardsAModelsSize() throws IOException {
+        try (TestLedger ledger = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
+            Sources large = oneFile(7 << 20);
+            ledger.finish(submission("once", large));
+            assertThatThrownBy(() -> ledger.jobs.submit(withoutParts(submission("twice", large.withAgainst(large)))))
+                    .isInstanceOf(TooLargeException.class);
         }
     }
 
@@ -136,6 +169,11 @@ class JobLedgerTest {
                 ledger.pass(Duration.ofMinutes(2));
             }
         }
+    }
+
+    private static JobSpec withoutParts(Submission job) {
+        PackedSources digests = PackedSources.of(job.sources()).carrying(_ -> false);
+        return JobSpec.of(job.key(), job.owner(), job.model(), job.options(), digests);
     }
 
     private Sources oneFile(int bytes) {

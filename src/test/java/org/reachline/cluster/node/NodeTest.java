@@ -33,12 +33,16 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.JobService;
+import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Message;
+import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Share;
@@ -143,6 +147,33 @@ class NodeTest {
         Submission keyless = new Submission("", "bob", "pusher", Models.sources(Models.PUSHER), CheckOptions.DEFAULT);
         assertThatThrownBy(() -> call(0, jobs -> jobs.submit(keyless)))
                 .hasCauseInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void oneRequestWaitsForAJobAndNamesThoseThatAreNotKnown() {
+        String job = submit(
+                Models.sources(Models.PUSHER), new CheckOptions(false, CheckOptions.Method.AUTO, 0, 99, false, 5_000));
+        JobUpdates updates;
+        do {
+            updates = call(1, jobs -> jobs.updates(List.of(job), Duration.ofSeconds(4), true));
+            assertThat(updates.unknown()).isEmpty();
+        } while (updates.ended().isEmpty());
+        assertThat(updates.ended().get(job).unpack(Result.class)).isEqualTo(complete(job));
+        assertThat(NodeTest.<JobUpdates>call(2, jobs -> jobs.updates(List.of("none"), Duration.ofSeconds(4), false))
+                        .unknown())
+                .containsExactly("none");
+    }
+
+    @Test
+    void aJobThatLeavesOutNewPartsIsToldWhich() {
+        PackedSources digests =
+                PackedSources.of(new Sources("unseen", Map.of())).carrying(_ -> false);
+        JobSpec job = JobSpec.of("bare", "bob", "unseen", CheckOptions.DEFAULT, digests);
+        assertThatThrownBy(() -> call(0, jobs -> jobs.submit(job)))
+                .cause()
+                .isInstanceOfSatisfying(
+                        MissingPartsException.class,
+                        missing -> assertThat(missing.digests()).isEqualTo(digests.digests()));
     }
 
     @Test

@@ -1,8 +1,18 @@
-package org.reachline.cluster;
+package org.reachline.cluster.protocol;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Result;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.EncodedResult;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.MissingPartsException;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
 
 /**
  * The cluster's jobs. Thread-safe, linearizable, and the same on every catalog member.
@@ -13,9 +23,17 @@ import org.reachline.check.Result;
 public interface JobService {
     /**
      * Completes with the job's id once the job is durable. Fails with {@link RefusedException}, or if the submission is
-     * malformed with {@link IllegalArgumentException}.
+     * malformed with {@link IllegalArgumentException}. If it leaves out a part of its files that the catalog does not
+     * hold, it fails with {@link MissingPartsException}.
      */
-    CompletableFuture<String> submit(Submission submission);
+    CompletableFuture<String> submit(JobSpec job);
+
+    default CompletableFuture<String> submit(Submission submission) {
+        return submit(JobSpec.of(submission));
+    }
+
+    /** Waits at most this long, and at most a few seconds, until one of these jobs has ended or is not known. */
+    CompletableFuture<JobUpdates> updates(List<String> jobs, Duration wait, boolean withProgress);
 
     /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. */
     CompletableFuture<EncodedResult> encodedResult(String job, Duration wait);

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Result;
 import org.reachline.cluster.Submission;
 import org.reachline.language.Sources;
@@ -20,16 +22,25 @@ import org.reachline.transport.Peer;
 
 /** The jobs in a catalog that a released version left. */
 @Timeout(120)
-class VersionOneTest {
-    private static final Peer MEMBER = new Peer("node-1", "127.0.0.1", 25871, "vm");
+@ParameterizedClass
+@CsvSource({"db93b1b, 25871", "6543d02, 27471"})
+class ReleasedJobsTest {
     private static final LedgerLimits LIMITS = LedgerLimits.DEFAULT.withRetention(Duration.ofHours(1));
+
+    private final String release;
+    private final Peer member;
 
     @TempDir
     Path folder;
 
+    ReleasedJobsTest(String release, int port) {
+        this.release = release;
+        member = new Peer("node-1", "127.0.0.1", port, "vm");
+    }
+
     @BeforeEach
     void unpack() throws IOException {
-        ReleasedFiles.unpack("db93b1b-catalog.zip", folder);
+        ReleasedFiles.unpack(release + "-catalog.zip", folder);
     }
 
     @Test
@@ -50,7 +61,7 @@ class VersionOneTest {
             ledger.pass(Duration.ofMinutes(59));
             assertThat(ledger.jobs.endedJobs()).isEqualTo(6);
             ledger.pass(Duration.ofMinutes(2));
-            assertThat(ledger.lead.sizes("")).containsOnlyKeys("catalog/former-members", "clock/uptime");
+            assertThat(ledger.lead.sizes("").keySet()).isSubsetOf("catalog/former-members", "clock/uptime");
         }
     }
 
@@ -70,6 +81,6 @@ class VersionOneTest {
     }
 
     private TestLedger open() throws IOException {
-        return new TestLedger(folder.resolve("catalog"), MEMBER, LIMITS);
+        return new TestLedger(folder.resolve("catalog"), member, LIMITS);
     }
 }

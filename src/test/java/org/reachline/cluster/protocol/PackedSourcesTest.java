@@ -1,0 +1,66 @@
+package org.reachline.cluster.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.reachline.cluster.TooLargeException;
+import org.reachline.language.Sources;
+import org.reachline.language.diagnostic.ModelException;
+import org.reachline.store.Cbor;
+
+class PackedSourcesTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void anyFilesComeBackAsTheyWere() {
+        for (int round = 0; round < 100; round++) {
+            Sources sources = randomSources().withAgainst(random.nextBoolean() ? randomSources() : null);
+            PackedSources packed = Cbor.read(Cbor.write(PackedSources.of(sources)), PackedSources.class);
+            packed.requireWellFormed();
+            assertThat(packed.unpack()).isEqualTo(sources);
+        }
+    }
+
+    @Test
+    void filesPastTheLimitAreRefusedHoweverWellTheyCompress() {
+        PackedSources bomb = PackedSources.of(new Sources("m", Map.of("m", new byte[33 << 20])));
+        assertThatThrownBy(bomb::requireFits).isInstanceOf(TooLargeException.class);
+        assertThatThrownBy(bomb::unpack).isInstanceOf(ModelException.class).hasMessageContaining("32 MiB");
+    }
+
+    @Test
+    void aPartUnderAnotherPartsDigestIsRefused() {
+        SourcePart forged = new SourcePart(SourcePart.of(Packed.of(new byte[1])).digest(), Packed.of(new byte[2]));
+        assertThatThrownBy(new PackedSources("f", List.of(forged))::requireWellFormed)
+                .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void partsThatMakeNoFilesAreAnInvalidModel() {
+        List<SourcePart> whole =
+                PackedSources.of(new Sources("m", Map.of("m", new byte[9]))).parts();
+        SourcePart tooShort = SourcePart.of(Packed.of(new byte[8]));
+        SourcePart noFrame = SourcePart.of(new Packed(new byte[] {1, 2, 3}));
+        for (List<SourcePart> parts :
+                List.of(whole.subList(0, 1), whole.reversed(), List.of(whole.getFirst(), tooShort), List.of(noFrame))) {
+            assertThatThrownBy(new PackedSources("f", parts)::unpack).isInstanceOf(ModelException.class);
+        }
+    }
+
+    private Sources randomSources() {
+        Map<String, byte[]> files = new HashMap<>();
+        for (int file = random.nextInt(6); file > 0; file--) {
+            byte[] bytes = new byte[random.nextInt(1 << random.nextInt(20))];
+            if (random.nextBoolean()) {
+                random.nextBytes(bytes);
+            }
+            files.put("f" + random.nextInt(100), bytes);
+        }
+        return new Sources("f1", files, random.nextBoolean() ? Map.of() : Map.of("a", "b"));
+    }
+}

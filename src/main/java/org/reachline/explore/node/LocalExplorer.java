@@ -47,7 +47,7 @@ public final class LocalExplorer implements AutoCloseable {
     public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces) {
         this.folder = folder;
         folders = new RunFolders(folder);
-        node = new NodeExplorer(new NoLinks(), folder, memory, spaces);
+        node = new NodeExplorer(new NoLinks(), folders, memory, spaces);
     }
 
     /** Returns the group of this many threads of this machine. */

@@ -40,10 +40,14 @@ public final class NodeExplorer implements Explorer {
     private final Host host = new Host(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
+        this(transport, new RunFolders(folder, new DiskQuota(folder.toFile()::getUsableSpace)), memory, spaces);
+    }
+
+    NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces) {
         this.transport = transport;
         this.memory = memory;
         this.spaces = spaces;
-        folders = new RunFolders(folder);
+        this.folders = folders;
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
         transport.serve(Topic.SEGMENTS, new FileServer(folders, disk, syncs)::serve);
     }

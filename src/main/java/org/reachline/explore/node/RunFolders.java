@@ -37,9 +37,16 @@ final class RunFolders {
     private static final Pattern NAME = Pattern.compile("[\\w-]{1,200}");
 
     private final Path root;
+    private final DiskQuota quota;
 
+    /** A run may fill the disk. */
     RunFolders(Path root) {
+        this(root, new DiskQuota(() -> Long.MAX_VALUE));
+    }
+
+    RunFolders(Path root, DiskQuota quota) {
         this.root = root;
+        this.quota = quota;
     }
 
     Path folderOf(String run) {
@@ -65,7 +72,7 @@ final class RunFolders {
             ByteBuffer.wrap(content)
         };
         try {
-            Files.createDirectories(folderOf(run));
+            quota.take(Files.createDirectories(folderOf(run)), content.length);
             // Writing the same bytes over a file, unlike truncating it first, cannot harm a synced copy.
             try (FileChannel file =
                     FileChannel.open(pathOf(run, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -154,6 +161,7 @@ final class RunFolders {
 
     /** Deletes a run's folder. What cannot be deleted now is listed again by {@link #runs}. */
     void discard(String run) {
+        quota.forget(folderOf(run));
         try {
             Folders.deleteIfExists(folderOf(run));
         } catch (IOException e) {

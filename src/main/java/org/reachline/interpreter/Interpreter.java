@@ -4,12 +4,13 @@ import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
@@ -71,11 +72,53 @@ public final class Interpreter {
         });
     }
 
-    /** Returns the label of the first edge that joins two states. */
+    /**
+     * Visits the edges of a state at the first and last moment of the wait and of each transition's window, and just after
+     * a window. They have every step and switch that any edge has, however long the waits are.
+     */
+    public void forEachEdgeAtBounds(State state, Consumer<Edge> visitor) {
+        anyEdge(state, Waits.among(bounds(state)), edge -> {
+            visitor.accept(edge);
+            return false;
+        });
+    }
+
+    /**
+     * Returns the label of the first edge that joins two states. The steps change only at the bounds of windows, so that
+     * edge leaves at one of those, or just when a clock gets the value that it has in the target.
+     */
     public Optional<Move> moveBetween(State source, State target) {
+        NavigableSet<Long> waits = bounds(source);
+        if (source.configuration() == target.configuration()) {
+            for (int place = 0; place < source.clocks().length; place++) {
+                waits.add(target.clocks()[place] - source.clocks()[place]);
+            }
+        }
+        for (int index : switchesFrom.get(source.configuration())) {
+            Switch change = model.switches().get(index);
+            if (change.target() == target.configuration()) {
+                change.kept()
+                        .forEach(kept -> waits.add(target.clocks()[kept.target()] - source.clocks()[kept.source()]));
+            }
+        }
         List<Move> found = new ArrayList<>();
-        anyEdge(source, edge -> edge.target().equals(target) && found.add(edge.move()));
+        anyEdge(source, Waits.among(waits), edge -> edge.target().equals(target) && found.add(edge.move()));
         return found.stream().findFirst();
+    }
+
+    private NavigableSet<Long> bounds(State state) {
+        Net net = net(state);
+        NavigableSet<Long> bounds = new TreeSet<>(List.of(0L, lastMoment(state)));
+        for (int transition = 0; net.hasTransition(transition); transition++) {
+            Window window = Window.of(net, transition, state);
+            if (window.opens() != Window.NEVER) {
+                bounds.add(window.opens());
+                if (window.closes() != Window.NEVER) {
+                    bounds.addAll(List.of(window.closes(), window.closes() + 1));
+                }
+            }
+        }
+        return bounds;
     }
 
     /** Returns the target of the edge with this label, if there is one. The other edges are not computed. */
@@ -178,36 +221,45 @@ public final class Interpreter {
 
     /** Shows the edges of a state to a test, until it accepts one. */
     boolean anyEdge(State state, Predicate<Edge> wanted) {
-        long lastMoment = lastMoment(state);
-        return anyStep(state, lastMoment, wanted) || anySwitch(state, lastMoment, wanted);
+        return anyEdge(state, Waits.ALL, wanted);
     }
 
-    private boolean anyStep(State state, long longestWait, Predicate<Edge> wanted) {
+    private boolean anyEdge(State state, Waits waits, Predicate<Edge> wanted) {
+        long lastMoment = lastMoment(state);
+        return anyStep(state, waits, lastMoment, wanted) || anySwitch(state, waits, lastMoment, wanted);
+    }
+
+    private boolean anyStep(State state, Waits waits, long longestWait, Predicate<Edge> wanted) {
         Net net = net(state);
         List<Integer> candidates = new ArrayList<>();
-        long shortestWait = longestWait;
-        long lastClosing = -1;
+        List<Window> windows = new ArrayList<>();
         for (int transition : net.spontaneous()) {
             Window window = Window.of(net, transition, state);
             if (window.opens() <= longestWait) {
                 candidates.add(transition);
-                shortestWait = Math.min(shortestWait, window.opens());
-                lastClosing = Math.max(lastClosing, window.closes());
+                windows.add(window);
             }
         }
-        return LongStream.rangeClosed(shortestWait, Math.min(longestWait, lastClosing))
-                .anyMatch(delay -> new StepSearch(
-                                new Moment(net, state, delay),
-                                model.rules().firing(),
-                                () -> spend(state),
-                                step -> wanted.test(new Edge(new Move.Fire(delay, step), net.fire(state, delay, step))))
-                        .run(candidates));
+        for (long next = waits.from(Window.firstOpen(windows, 0));
+                next <= longestWait;
+                next = waits.from(Window.firstOpen(windows, next + 1))) {
+            long delay = next;
+            StepSearch steps = new StepSearch(
+                    new Moment(net, state, delay),
+                    model.rules().firing(),
+                    () -> spend(state),
+                    step -> wanted.test(new Edge(new Move.Fire(delay, step), net.fire(state, delay, step))));
+            if (steps.run(candidates)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private boolean anySwitch(State state, long longestWait, Predicate<Edge> wanted) {
+    private boolean anySwitch(State state, Waits waits, long longestWait, Predicate<Edge> wanted) {
         for (int index : switchesFrom.get(state.configuration())) {
             long last = isOpen(state, index) ? Math.min(longestWait, timeToSettle(state, index)) : -1;
-            for (long delay = 0; delay <= last; delay++) {
+            for (long delay = waits.from(0); delay <= last; delay = waits.from(delay + 1)) {
                 spend(state);
                 if (wanted.test(new Edge(new Move.Reconfigure(delay, index), reconfigure(state, delay, index)))) {
                     return true;

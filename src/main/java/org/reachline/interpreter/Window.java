@@ -1,5 +1,6 @@
 package org.reachline.interpreter;
 
+import java.util.List;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
@@ -29,6 +30,17 @@ record Window(long opens, long closes) {
             }
         }
         return opens <= closes ? new Window(opens, closes) : NONE;
+    }
+
+    /** Returns the first wait from {@code delay} on that lies in one of some windows, or {@link #NEVER}. */
+    static long firstOpen(List<Window> windows, long delay) {
+        long first = NEVER;
+        for (Window window : windows) {
+            if (delay <= window.closes) {
+                first = Math.min(first, Math.max(delay, window.opens));
+            }
+        }
+        return first;
     }
 
     boolean contains(long delay) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +21,8 @@ import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
@@ -45,6 +49,69 @@ class InterpreterTest {
         assertThat(interpreter.edges(interpreter.initial()))
                 .map(edge -> String.valueOf(edge.move().delay()))
                 .containsExactly(delays.split(" "));
+    }
+
+    @Test
+    void idleTimeCostsNothing() {
+        Interpreter interpreter = single("""
+                place p = 1, q  transition finish : p[2000000000, inf] -> q  anytime transition fail : p[0, 1] ->
+                """, "");
+        assertThat(interpreter.within(new SearchBudget(1_000)).edges(interpreter.initial()))
+                .map(edge -> edge.move().delay())
+                .containsExactly(0L, 1L, 2_000_000_000L);
+    }
+
+    @Test
+    void aMoveLateInAWideWindowIsFoundWithoutTheEdgesBeforeIt() {
+        Interpreter interpreter = single("""
+                place p = 1, q = 1  transition finish : p[2000000000, inf] -> q  anytime transition fail : q ->
+                """, "");
+        State start = interpreter.initial();
+        Move late = new Move.Fire(1_999_999_000, List.of(1));
+        assertThat(interpreter
+                        .within(new SearchBudget(1_000))
+                        .moveBetween(start, interpreter.follow(start, late).orElseThrow()))
+                .contains(late);
+    }
+
+    @Test
+    void skippingWaitsLosesNoEdgeAndNoKindOfMove() {
+        for (long seed = 0; seed < 150; seed++) {
+            Task task = DenseModels.sampleOfWholeLanguage(seed).task();
+            Interpreter interpreter = new Interpreter(task.model());
+            List<State> states = new ArrayList<>(
+                    List.of(State.declared(task.model(), task.entries().getFirst())));
+            for (int next = 0; next < states.size(); next++) {
+                State state = states.get(next);
+                List<Edge> edges = interpreter.edges(state);
+                List<Edge> atBounds = new ArrayList<>();
+                interpreter.forEachEdgeAtBounds(state, atBounds::add);
+                assertThat(edges).containsAll(atBounds);
+                assertThat(withoutDelays(atBounds)).isEqualTo(withoutDelays(edges));
+                for (Move move : withoutDelays(edges)) {
+                    for (long delay = 0; delay < 12; delay++) {
+                        Move delayed = move.withDelay(delay);
+                        interpreter
+                                .follow(state, delayed)
+                                .ifPresent(target -> assertThat(edges).contains(new Edge(delayed, target)));
+                    }
+                }
+                Map<State, Move> firstMoves = new LinkedHashMap<>();
+                edges.stream()
+                        .filter(edge -> !edge.leadsOutside())
+                        .forEach(edge -> firstMoves.putIfAbsent(edge.target(), edge.move()));
+                firstMoves.forEach((target, move) -> {
+                    assertThat(interpreter.moveBetween(state, target)).contains(move);
+                    if (!states.contains(target)) {
+                        states.add(target);
+                    }
+                });
+            }
+        }
+    }
+
+    private static Set<Move> withoutDelays(List<Edge> edges) {
+        return edges.stream().map(edge -> edge.move().withDelay(0)).collect(Collectors.toSet());
     }
 
     @Test

@@ -14,7 +14,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
 
 /**
- * Looks for ways out of a group by a few short random walks. What it finds is certain, so the entries that it leads to
+ * Looks for ways out of a group by a few short random walks, which move only at the bounds of windows. What it finds is certain, so the entries that it leads to
  * are confirmed before the group is answered. All the searches of a job share a limit on their work. Not thread-safe.
  */
 final class ExitProbe {
@@ -23,7 +23,7 @@ final class ExitProbe {
     private static final int FIRST_WALK_STEPS = 32;
     private static final int MAX_WALKS = 16;
 
-    /** A switch has an edge for each wait, so it would crowd out the steps if all edges were equally likely. */
+    /** A switch has an edge for many waits, so it would crowd out the steps if all edges were equally likely. */
     private static final int STEPS_PER_SWITCH = 8;
 
     private final Model model;
@@ -77,7 +77,7 @@ final class ExitProbe {
                 List<Move> steps = new ArrayList<>();
                 List<Move> switches = new ArrayList<>();
                 int configuration = state.configuration();
-                interpreter.within(budget).forEachEdge(state, edge -> {
+                interpreter.within(budget).forEachEdgeAtBounds(state, edge -> {
                     if (!(edge.move() instanceof Move.Reconfigure(long _, int index))) {
                         steps.add(edge.move());
                     } else if (!groups.leavesGroup(index)) {

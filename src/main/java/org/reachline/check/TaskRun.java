@@ -3,6 +3,7 @@ package org.reachline.check;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
+import org.reachline.shard.Sighting;
 import org.reachline.task.Progress;
 
 /** A task that is being answered. Thread-safe, and no method blocks. */
@@ -11,6 +12,11 @@ public interface TaskRun {
     CompletableFuture<Answer> answer();
 
     Progress progress();
+
+    /** Returns a reachable marking for each goal that it is known to have met so far. */
+    default List<Sighting> sightings() {
+        return List.of();
+    }
 
     /** Completes once the answer is known not to be stored, unless it has come by then. */
     default CompletableFuture<Void> missedStore() {

@@ -1,10 +1,25 @@
 package org.reachline.check;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Witness;
 
 /** Answers tasks, on this machine or on a cluster. Thread-safe, and never waits for a task or another node. */
 @FunctionalInterface
 public interface TaskRunner {
     /** Starts on a task, given by its canonical bytes. The run is speculative until it is confirmed. */
     TaskRun start(byte[] task, CheckOptions options);
+
+    /**
+     * Gives a witness for each {@link TaskRun#sightings sighting} of a run that is given up, with the paths that can be
+     * found in some time.
+     */
+    default CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
+        return CompletableFuture.completedFuture(sightings.stream()
+                .map(sighting -> Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND))
+                .toList());
+    }
 }

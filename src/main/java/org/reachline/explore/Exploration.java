@@ -3,6 +3,7 @@ package org.reachline.explore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.shard.MarkingList;
+import org.reachline.shard.Sighting;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 
@@ -15,6 +16,11 @@ public interface Exploration {
     CompletableFuture<Outcome> outcome();
 
     Progress progress();
+
+    /** Returns a reachable marking for each goal that it has met so far. */
+    default List<Sighting> sightings() {
+        return List.of();
+    }
 
     /**
      * Returns, once the outcome is complete, lists that hold every reachable marking once. There are none if the task has

@@ -250,6 +250,33 @@ class MorningTest {
         assertThat(((Result.Unanswered) result).error()).isEqualTo("the time limit of 0.2 s has passed");
     }
 
+    /** The search meets the violation after 2,000 states, which is more than a failed job's own brief search visits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"--data", "--cluster"})
+    void aTimeLimitKeepsWhatTheSearchHasMet(String venue) throws IOException {
+        List<String> lamps = IntStream.range(0, 60).mapToObj(lamp -> "l" + lamp).toList();
+        Path large = write(
+                "large/main.tnces",
+                "module L { place off = 1, lit  transition light : off -> lit } configuration C { %s invariant few : %s < 4 }"
+                        .formatted(
+                                lamps.stream()
+                                        .map(lamp -> "instance " + lamp + " : L ")
+                                        .collect(Collectors.joining()),
+                                lamps.stream().map(lamp -> lamp + ".lit").collect(Collectors.joining(" + "))));
+
+        Result result = run("check", venue, "--json", "--no-reuse", "--time-limit", "5", large)
+                .expect(3)
+                .results()
+                .getFirst();
+
+        assertThat(((Result.Unanswered) result).counterexamples())
+                .singleElement()
+                .satisfies(found -> {
+                    assertThat(found.invariant()).isEqualTo("few");
+                    assertThat(found.trace()).hasSizeGreaterThanOrEqualTo(4);
+                });
+    }
+
     @Test
     void aMembersHostNameMayHoldAnUnderscore() throws Exception {
         Path hosts = write("hosts", "127.0.0.1 plant_server\n");

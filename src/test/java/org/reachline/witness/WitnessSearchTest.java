@@ -38,6 +38,23 @@ class WitnessSearchTest {
         assertThat(witness.moves()).hasSizeBetween(32, 64);
     }
 
+    @Test
+    void aLongPathIsBuiltInAsManySlicesAsItsSearchTook() {
+        Task task = net("place left = 20000  transition t : left ->", "");
+        List<Sighting> sightings = List.of(new Sighting(new Goal(Goal.Kind.DEADLOCK, 0, 0), new int[1]));
+        try (WitnessSearch search = new WitnessSearch(task, sightings, new MemoryPool(64 << 20), Witness.MAX_MOVES)) {
+            int searching = 0;
+            int building = 0;
+            while (!search.finished()) {
+                search.advance();
+                searching += search.visits() <= 20_000 ? 1 : 0;
+                building += search.visits() > 20_000 ? 1 : 0;
+            }
+            assertThat(building).isGreaterThanOrEqualTo(searching).isGreaterThan(10);
+            assertThat(search.found().getFirst().moves()).hasSize(20_000);
+        }
+    }
+
     private static Witness find(Task task, Goal.Kind kind, Predicate<String> marked) {
         int[] marking = task.model().configurations().getFirst().places().stream()
                 .mapToInt(place -> marked.test(place.name()) ? 1 : 0)

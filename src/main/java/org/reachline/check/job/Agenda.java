@@ -115,6 +115,11 @@ final class Agenda {
 
     void failed(ModelPart part, String error, List<Witness> found) {
         failures.put(part.entries(), error);
+        found(part, found);
+    }
+
+    /** Takes what was found in a part that has no answer. */
+    void found(ModelPart part, List<Witness> found) {
         add(part.lift(found, traces));
     }
 
@@ -161,15 +166,20 @@ final class Agenda {
     /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
     List<Item> plan() {
         ruleOutExits();
-        do {
-            confirmations.probe(possible);
-        } while (withUnknownEntry.removeIf(this::countsInFull));
+        confirmEntries();
         List<Item> items = items();
         if (items.stream().noneMatch(Item::needed)) {
             confirmations.byGroup().values().forEach(entries -> narrowed.add(Set.copyOf(entries)));
             items = items();
         }
         return items;
+    }
+
+    /** Confirms all the entries that the answers so far and some probes can. */
+    void confirmEntries() {
+        do {
+            confirmations.probe(possible);
+        } while (withUnknownEntry.removeIf(this::countsInFull));
     }
 
     private void add(PartAnswer answer) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.language.ParsedModel;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Goal;
 import org.reachline.task.Progress;
@@ -37,6 +39,11 @@ import org.reachline.task.Work;
  * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
  */
 final class JobDriver implements Job {
+    /** A job that gives up seeks paths for this long, or for a part of the time limit that it has reached. */
+    private static final long LEAST_TRACING_MILLIS = 2_000;
+
+    private static final int TIME_LIMIT_PER_TRACING = 10;
+
     private final JobLabel label;
     private final ParsedModel parsed;
     private final CheckOptions options;
@@ -50,10 +57,15 @@ final class JobDriver implements Job {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     /** By their entries. Only steps change these two. */
-    private final Map<Set<Integer>, TaskRun> underWay = new ConcurrentHashMap<>();
+    private final Map<Set<Integer>, UnderWay> underWay = new ConcurrentHashMap<>();
 
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
+
+    /** It has ended its tasks, and waits only for the paths to what they had met. */
+    private boolean givingUp;
+
+    private record UnderWay(ModelPart part, TaskRun run) {}
 
     private JobDriver(
             JobLabel label,
@@ -99,7 +111,7 @@ final class JobDriver implements Job {
     @Override
     public Progress progress() {
         return underWay.values().stream()
-                .map(TaskRun::progress)
+                .map(task -> task.run().progress())
                 .reduce(Progress.ofStates(work.exploredStates(), 0), Progress::plus);
     }
 
@@ -119,7 +131,7 @@ final class JobDriver implements Job {
                 .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
                 .thenAccept(late -> {
                     if (late) {
-                        step(() -> finish(failed(error)));
+                        step(() -> giveUp(error, millis / TIME_LIMIT_PER_TRACING));
                     }
                 });
     }
@@ -133,10 +145,8 @@ final class JobDriver implements Job {
                 if (!result.isDone()) {
                     event.run();
                 }
-                if (last && !result.isDone()) {
-                    List<Agenda.Item> items = agenda.plan();
-                    boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
-                    conclude(stuck).ifPresentOrElse(this::finish, () -> pursue(items));
+                if (last && !result.isDone() && !givingUp) {
+                    proceed();
                 }
             } catch (RuntimeException | Error failure) {
                 ranOutOfHeap = failure instanceof OutOfMemoryError;
@@ -145,14 +155,42 @@ final class JobDriver implements Job {
         });
     }
 
-    private Optional<Result> conclude(boolean stuck) {
+    private void proceed() {
+        List<Agenda.Item> items = agenda.plan();
+        boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
         List<Witness> findings = options.failFast() ? agenda.findings() : List.of();
+        Optional<String> error = agenda.error(stuck);
+        Optional<List<PartAnswer>> cover = stuck ? agenda.cover() : Optional.empty();
         if (!findings.isEmpty()) {
-            return Optional.of(stopped(findings.getFirst()));
+            finish(stopped(findings.getFirst()));
+        } else if (error.isPresent()) {
+            giveUp(error.orElseThrow(), 0);
+        } else if (cover.isPresent()) {
+            finish(complete(cover.orElseThrow()));
+        } else {
+            pursue(items);
         }
-        return agenda.error(stuck)
-                .map(this::failed)
-                .or(() -> stuck ? agenda.cover().map(this::complete) : Optional.empty());
+    }
+
+    /** Ends the tasks under way, and fails once the paths to what they had met are found or out of time. */
+    private void giveUp(String error, long tracingMillis) {
+        if (givingUp) {
+            return;
+        }
+        givingUp = true;
+        Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
+        List<CompletableFuture<Void>> traced = new ArrayList<>();
+        for (UnderWay task : List.copyOf(underWay.values())) {
+            List<Sighting> sightings = task.run().sightings();
+            drop(task.part().entries());
+            if (!sightings.isEmpty()) {
+                traced.add(runner.trace(task.part().canonical().bytes(), sightings, allowance)
+                        .thenAccept(found -> step(() -> agenda.found(task.part(), found))));
+            }
+        }
+        var _ = CompletableFuture.allOf(traced.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> step(() -> finish(
+                        failed(failure == null ? error : error + "; while tracing: " + Failures.describe(failure)))));
     }
 
     private Result stopped(Witness finding) {
@@ -162,6 +200,7 @@ final class JobDriver implements Job {
     }
 
     private Result failed(String error) {
+        agenda.confirmEntries();
         List<Witness> findings = new ArrayList<>(agenda.findings());
         findings.addAll(agenda.searchUnanswered());
         if (options.failFast() && !findings.isEmpty()) {
@@ -184,10 +223,8 @@ final class JobDriver implements Job {
         items.forEach(item -> unwanted.remove(item.entries()));
         unwanted.forEach(this::drop);
         for (Agenda.Item item : items) {
-            TaskRun run = underWay.get(item.entries());
-            if (run == null) {
-                run = launch(agenda.cut(item.entries()));
-            }
+            UnderWay task = underWay.get(item.entries());
+            TaskRun run = task == null ? launch(agenda.cut(item.entries())) : task.run();
             if (item.needed() && confirmed.add(run)) {
                 run.confirm();
             }
@@ -196,10 +233,11 @@ final class JobDriver implements Job {
 
     private TaskRun launch(ModelPart part) {
         TaskRun run = runner.start(part.canonical().bytes(), options);
-        underWay.put(part.entries(), run);
+        UnderWay task = new UnderWay(part, run);
+        underWay.put(part.entries(), task);
         var _ = run.answer()
                 .whenComplete((answer, failure) -> step(() -> {
-                    if (!underWay.remove(part.entries(), run)) {
+                    if (!underWay.remove(part.entries(), task)) {
                         return;
                     }
                     confirmed.remove(run);
@@ -233,7 +271,7 @@ final class JobDriver implements Job {
     }
 
     private void drop(Set<Integer> entries) {
-        TaskRun run = requireNonNull(underWay.remove(entries));
+        TaskRun run = requireNonNull(underWay.remove(entries)).run();
         confirmed.remove(run);
         run.cancel();
     }

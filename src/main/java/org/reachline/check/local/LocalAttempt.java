@@ -1,5 +1,6 @@
 package org.reachline.check.local;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.reachline.check.Answer;
@@ -7,6 +8,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskStarter;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 
@@ -29,13 +31,17 @@ final class LocalAttempt {
         });
     }
 
-    /** Any thread may call this and {@link #progress}. */
+    /** Any thread may call this, {@link #progress} and {@link #sightings}. */
     CompletableFuture<Answer> answer() {
         return planned.answer();
     }
 
     Progress progress() {
         return planned.progress();
+    }
+
+    List<Sighting> sightings() {
+        return planned.sightings();
     }
 
     CompletableFuture<Throwable> outOfRoom() {

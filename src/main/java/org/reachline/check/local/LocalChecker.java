@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -24,10 +25,12 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.diagnostic.ModelException;
+import org.reachline.shard.Sighting;
 import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.Witness;
 
 /**
  * Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe.
@@ -42,7 +45,7 @@ public final class LocalChecker implements AutoCloseable {
     private final Planner planner;
     private final LocalExplorer explorer;
     private final LocalRunner runner;
-    private final TaskRunner sharedRuns;
+    private final TaskRunner tasks;
     private final DriverThreads drivers;
     private final int maxOpenJobs;
     private final Queue<LocalJob> waiting = new ArrayDeque<>();
@@ -58,6 +61,21 @@ public final class LocalChecker implements AutoCloseable {
         @Override
         public void discard(byte[] task) {
             explorer.discard(task);
+        }
+    }
+
+    private record Tasks(Planner planner, TaskRunner sharedRuns) implements TaskRunner {
+        /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
+        @Override
+        public TaskRun start(byte[] task, CheckOptions options) {
+            return planner.stored(task, options)
+                    .<TaskRun>map(AnsweredRun::new)
+                    .orElseGet(() -> sharedRuns.start(task, options));
+        }
+
+        @Override
+        public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
+            return planner.trace(task, sightings, allowance);
         }
     }
 
@@ -77,8 +95,9 @@ public final class LocalChecker implements AutoCloseable {
                 memoryBytes,
                 this::hasSeveralJobs,
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-        sharedRuns =
-                new SharedRuns((task, options) -> runner.start(task, options, Estimates.of(planner, task, options)));
+        tasks = new Tasks(
+                planner,
+                new SharedRuns((task, options) -> runner.start(task, options, Estimates.of(planner, task, options))));
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new DriverThreads(Math.min(threads, MOST_DRIVER_THREADS));
     }
@@ -107,13 +126,6 @@ public final class LocalChecker implements AutoCloseable {
         planner.close();
     }
 
-    /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
-    private TaskRun start(byte[] task, CheckOptions options) {
-        return planner.stored(task, options)
-                .<TaskRun>map(AnsweredRun::new)
-                .orElseGet(() -> sharedRuns.start(task, options));
-    }
-
     private synchronized boolean hasSeveralJobs() {
         return open.size() > 1;
     }
@@ -128,7 +140,7 @@ public final class LocalChecker implements AutoCloseable {
             LocalJob job = waiting.remove();
             if (!job.result().isDone()) {
                 open.add(job);
-                job.begin(this::start, drivers.forNextJob());
+                job.begin(tasks, drivers.forNextJob());
             }
         }
     }

@@ -1,11 +1,13 @@
 package org.reachline.check.local;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.TaskRun;
 import org.reachline.schedule.Demand;
 import org.reachline.schedule.RunHistory;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 import org.reachline.task.Work;
@@ -35,6 +37,7 @@ final class LocalRun implements TaskRun {
 
     private final LocalRunner runner;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private volatile List<Sighting> sightedEarlier = List.of();
     private long crowdedUntilMillis = Long.MIN_VALUE;
 
     LocalRun(LocalRunner runner, byte[] task, CheckOptions options, RunHistory history) {
@@ -48,6 +51,12 @@ final class LocalRun implements TaskRun {
     Demand demand(boolean alone, int threads, long nowMillis) {
         boolean takesAll = solitary || (alone && confirmed && attempt == null);
         return history.demand("", confirmed, takesAll ? threads : 1, threads, nowMillis);
+    }
+
+    /** Forgets its attempt, but not what that has met. */
+    void endAttempt() {
+        sightedEarlier = sightings();
+        attempt = null;
     }
 
     void neighbourEnded(long nowMillis) {
@@ -74,6 +83,13 @@ final class LocalRun implements TaskRun {
     public Progress progress() {
         LocalAttempt started = attempt;
         return started == null ? Progress.NONE : started.progress();
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        LocalAttempt started = attempt;
+        List<Sighting> latest = started == null ? List.of() : started.sightings();
+        return latest.size() > sightedEarlier.size() ? latest : sightedEarlier;
     }
 
     @Override

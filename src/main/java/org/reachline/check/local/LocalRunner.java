@@ -192,7 +192,7 @@ final class LocalRunner implements AutoCloseable {
         long nowMillis = clockMillis.getAsLong();
         running.remove(run);
         running.keySet().forEach(other -> other.neighbourEnded(nowMillis));
-        run.attempt = null;
+        run.endAttempt();
         run.history.hold(0, nowMillis);
         Optional<Throwable> failure = Optional.ofNullable(
                 attempt.answer().handle((_, thrown) -> thrown).join());

@@ -54,6 +54,7 @@ final class MarkingReuse {
     }
 
     private List<Witness> trace(Task task, List<Sighting> sightings, PlannedRun run) {
+        run.showSightings(sightings);
         WorkClock clock = new WorkClock();
         try (Tracer tracer = new Tracer(task, sightings, memory, Witness.MAX_MOVES)) {
             for (long nanos = 0; tracer.advance(); nanos += clock.lap()) {

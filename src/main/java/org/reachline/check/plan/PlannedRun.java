@@ -12,6 +12,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.shard.MarkingList;
+import org.reachline.shard.Sighting;
 import org.reachline.task.Progress;
 
 /**
@@ -29,6 +30,7 @@ final class PlannedRun implements TaskRun {
     private volatile boolean composingAlone;
     private volatile boolean paused;
     private volatile @Nullable Progress tracing;
+    private volatile List<Sighting> queried = List.of();
     private boolean coreSpared;
 
     PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
@@ -61,6 +63,17 @@ final class PlannedRun implements TaskRun {
                 search.cpuMillis() + composedMillis,
                 composingAlone ? 1 : Math.max(composing ? 2 : 1, search.usefulCores()),
                 search.memoryBytes());
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        Exploration started = exploration;
+        return started == null ? queried : started.sightings();
+    }
+
+    /** Takes the goals that stored markings meet. */
+    void showSightings(List<Sighting> found) {
+        queried = found;
     }
 
     Progress searchProgress() {

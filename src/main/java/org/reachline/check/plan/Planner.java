@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,11 +20,13 @@ import org.reachline.compose.Composition;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.shard.Sighting;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.CheckOptions.Method;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
+import org.reachline.task.Witness;
 
 /**
  * Answers tasks in this process: from a stored result, else from stored markings, else by whichever of composition and
@@ -36,6 +39,7 @@ public final class Planner implements AutoCloseable {
     /** Composition recurses once or more for each component. */
     private static final long STACK_BYTES = 256L << 20;
 
+    private final MemoryPool memory;
     private final StoredResults results;
     private final Composer composer;
     private final MarkingReuse markings;
@@ -44,6 +48,7 @@ public final class Planner implements AutoCloseable {
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
 
     public Planner(Store store, MemoryPool memory) {
+        this.memory = memory;
         results = new StoredResults(store);
         composer = new Composer(store, memory);
         markings = new MarkingReuse(results, memory);
@@ -87,6 +92,12 @@ public final class Planner implements AutoCloseable {
             }
         });
         return run;
+    }
+
+    /** Does what {@link org.reachline.check.TaskRunner#trace} says, on a thread of its own. */
+    public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
+        LateTracing tracing = new LateTracing(memory, allowance);
+        return CompletableFuture.supplyAsync(() -> tracing.trace(CanonicalTask.decode(task), sightings), planners);
     }
 
     /** Waits until the results so far are stored. */

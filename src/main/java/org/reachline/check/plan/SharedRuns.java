@@ -1,6 +1,7 @@
 package org.reachline.check.plan;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +12,10 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
+import org.reachline.task.Witness;
 
 /**
  * Joins identical tasks that are under way at the same time, where the options allow it. A shared run ends when nobody
@@ -54,6 +57,11 @@ public final class SharedRuns implements TaskRunner {
         return claim;
     }
 
+    @Override
+    public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
+        return runner.trace(task, sightings, allowance);
+    }
+
     private void deliver(Key key, Shared shared, Answer answer, @Nullable Throwable failure) {
         List<Claim> claims;
         synchronized (this) {
@@ -88,6 +96,11 @@ public final class SharedRuns implements TaskRunner {
         @Override
         public Progress progress() {
             return shared.run().progress();
+        }
+
+        @Override
+        public List<Sighting> sightings() {
+            return shared.run().sightings();
         }
 
         @Override

@@ -2,7 +2,9 @@ package org.reachline.cluster.engine;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,9 +19,11 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.concurrent.Completions;
+import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
+import org.reachline.task.Witness;
 
 /**
  * Has one job's tasks answered: from the store if it can, and otherwise by whichever nodes the leader picks.
@@ -55,6 +59,11 @@ final class ClusterRunner implements TaskRunner {
             }
         });
         return run;
+    }
+
+    @Override
+    public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
+        return planner.trace(task, sightings, allowance);
     }
 
     private TaskSpec specOf(byte[] task, CheckOptions options, String scope) {
@@ -124,6 +133,11 @@ final class ClusterRunner implements TaskRunner {
         @Override
         public Progress progress() {
             return Progress.NONE;
+        }
+
+        @Override
+        public synchronized List<Sighting> sightings() {
+            return asked.map(requests::sightings).orElse(List.of());
         }
 
         @Override

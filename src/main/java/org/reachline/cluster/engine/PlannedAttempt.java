@@ -16,6 +16,7 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.shard.Sighting;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
@@ -65,6 +66,11 @@ final class PlannedAttempt implements Engine.Coordinator {
     @Override
     public Progress progress() {
         return run.progress();
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        return run.sightings();
     }
 
     @Override

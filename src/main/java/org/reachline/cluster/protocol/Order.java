@@ -27,6 +27,14 @@ public sealed interface Order extends Message {
         }
     }
 
+    /** What a task that a job waits for has met so far. */
+    record Sighted(String job, String run, Sightings sightings) implements Order {
+        @Override
+        public int cargoBytes() {
+            return sightings.packed().size();
+        }
+    }
+
     /** Stop driving a job, and forget it. */
     record DropJob(String job) implements Order {}
 

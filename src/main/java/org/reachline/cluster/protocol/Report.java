@@ -60,6 +60,14 @@ public sealed interface Report extends Message {
     /** Make this checkpoint entry durable. An attempt counts its checkpoints from 0. */
     record Commit(String run, long attempt, int index, byte[] entry) implements OfAttempt {}
 
+    /** An attempt has met further goals. */
+    record Sighted(String run, long attempt, Sightings sightings) implements OfAttempt {
+        @Override
+        public int cargoBytes() {
+            return sightings.packed().size();
+        }
+    }
+
     /** An attempt is over. */
     record AttemptEnded(String run, long attempt, TaskEnding ending) implements OfAttempt {
         @Override

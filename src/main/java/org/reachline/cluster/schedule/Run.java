@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.schedule.Demand;
 import org.reachline.schedule.RunHistory;
@@ -28,6 +30,8 @@ final class Run {
     /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
     List<Host> formerHosts = List.of();
 
+    private @Nullable Sightings sightings;
+
     Run(TaskSpec spec, long nowMillis) {
         this.spec = spec;
         history = new RunHistory(spec.estimate(), nowMillis);
@@ -43,6 +47,18 @@ final class Run {
         history.observe(
                 new Progress(mark.states(), 0, Progress.Phase.PREPARING, cpuMillis, mark.cores(), 0), nowMillis);
         retries.inherit();
+    }
+
+    /** Passes on what an attempt has met. */
+    void sighted(Sightings latest) {
+        sightings = sightings == null ? latest : sightings.orMore(latest);
+        waiters.forEach(this::tellSightings);
+    }
+
+    void tellSightings(Job waiter) {
+        if (sightings != null && waiter.driver != null) {
+            waiter.driver.send(new Order.Sighted(waiter.id(), name(), sightings));
+        }
     }
 
     String name() {

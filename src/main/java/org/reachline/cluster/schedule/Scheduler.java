@@ -189,7 +189,7 @@ public final class Scheduler {
             case Report.Ask ask -> {
                 Order.Reply known = job.replies.get(ask.task().run());
                 if (known == null) {
-                    runs.await(job, ask.task(), now());
+                    runs.await(job, ask.task(), now()).tellSightings(job);
                 } else {
                     job.reply(known);
                 }
@@ -211,6 +211,9 @@ public final class Scheduler {
             }
             case Report.Commit commit ->
                 attempts.current(commit.run(), commit.attempt()).ifPresent(attempt -> attempts.commit(attempt, commit));
+            case Report.Sighted sighted ->
+                attempts.current(sighted.run(), sighted.attempt())
+                        .ifPresent(attempt -> attempt.run.sighted(sighted.sightings()));
             case Report.AttemptEnded ended ->
                 attempts.current(ended.run(), ended.attempt())
                         .ifPresent(attempt -> attempts.ended(attempt, ended.ending()));

@@ -11,10 +11,12 @@ import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.shard.Sighting;
 import org.reachline.task.Progress;
 
 /**
@@ -22,6 +24,9 @@ import org.reachline.task.Progress;
  * thread.
  */
 final class CoordinatedAttempt implements CheckpointLog {
+    /** Most attempts are over by then, and so never tell of their sightings. */
+    private static final long SIGHTINGS_MILLIS = 500;
+
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
 
     private final List<byte[]> checkpoints;
@@ -30,6 +35,8 @@ final class CoordinatedAttempt implements CheckpointLog {
     private final SortedMap<Integer, PendingCommit> pending = new TreeMap<>();
     private AttemptSpec spec;
     private int commits;
+    private int toldSightings;
+    private long lookedAtMillis;
     private Optional<Engine.Coordinator> coordinator = Optional.empty();
     private Optional<Report> ended = Optional.empty();
 
@@ -38,6 +45,7 @@ final class CoordinatedAttempt implements CheckpointLog {
         this.checkpoints = order.checkpoints();
         this.environment = environment;
         this.reports = reports;
+        lookedAtMillis = environment.nowMillis();
     }
 
     void start(Engine engine) {
@@ -52,6 +60,19 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     Progress progress() {
         return coordinator.map(Engine.Coordinator::progress).orElse(Progress.NONE);
+    }
+
+    /** Tells of the goals that it has met, if there are new ones and that is due. */
+    void reportSightings() {
+        if (ended.isEmpty() && environment.nowMillis() - lookedAtMillis >= SIGHTINGS_MILLIS) {
+            lookedAtMillis = environment.nowMillis();
+            List<Sighting> sightings =
+                    coordinator.map(Engine.Coordinator::sightings).orElse(List.of());
+            if (sightings.size() > toldSightings) {
+                toldSightings = sightings.size();
+                reports.accept(new Report.Sighted(spec.task().run(), spec.number(), Sightings.of(sightings)));
+            }
+        }
     }
 
     void resize(List<Assignment.Member> members) {
@@ -80,6 +101,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     /** Says it all again, in a new session. */
     void repeat() {
         reports.accept(new Report.Running(spec));
+        toldSightings = 0;
         pending.values().forEach(commit -> reports.accept(commit.report()));
         ended.ifPresent(reports);
     }

@@ -2,17 +2,21 @@ package org.reachline.cluster.worker;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.shard.Sighting;
 
 /** A job that this worker drives, and all that the leader must be told of it. It lives on the environment's thread. */
 final class DrivenJob implements Engine.TaskRequests {
@@ -23,6 +27,10 @@ final class DrivenJob implements Engine.TaskRequests {
     private final Consumer<Report> reports;
     private final Map<String, Request> open = new LinkedHashMap<>();
     private final Set<String> confirmed = new LinkedHashSet<>();
+
+    /** By the open request's run. Any thread may read it. */
+    private final Map<String, Sightings> sighted = new ConcurrentHashMap<>();
+
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
 
@@ -62,6 +70,12 @@ final class DrivenJob implements Engine.TaskRequests {
         close(reply.run()).ifPresent(request -> request.reply().complete(reply));
     }
 
+    void deliver(Order.Sighted order) {
+        if (open.containsKey(order.run())) {
+            sighted.merge(order.run(), order.sightings(), Sightings::orMore);
+        }
+    }
+
     /** Says it all again, in a new session. */
     void repeat() {
         reports.accept(new Report.Driving(id));
@@ -84,6 +98,11 @@ final class DrivenJob implements Engine.TaskRequests {
     }
 
     @Override
+    public List<Sighting> sightings(String run) {
+        return Optional.ofNullable(sighted.get(run)).map(Sightings::unpack).orElse(List.of());
+    }
+
+    @Override
     public void confirm(String run) {
         whileDriven(() -> {
             if (open.containsKey(run) && confirmed.add(run)) {
@@ -99,6 +118,7 @@ final class DrivenJob implements Engine.TaskRequests {
 
     private Optional<Request> close(String run) {
         confirmed.remove(run);
+        sighted.remove(run);
         return Optional.ofNullable(open.remove(run));
     }
 

@@ -12,6 +12,7 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
+import org.reachline.shard.Sighting;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 
@@ -45,6 +46,10 @@ public interface Engine {
 
         Progress progress();
 
+        default List<Sighting> sightings() {
+            return List.of();
+        }
+
         void resize(List<Assignment.Member> members);
 
         void suspend();
@@ -58,6 +63,11 @@ public interface Engine {
      */
     interface TaskRequests {
         CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed);
+
+        /** Returns what a run that is asked for is known to have met. */
+        default List<Sighting> sightings(String run) {
+            return List.of();
+        }
 
         void confirm(String run);
 

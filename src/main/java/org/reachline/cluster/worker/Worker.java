@@ -82,6 +82,7 @@ public final class Worker {
                 uplink.send(new Report.Holding(runs));
             }
         }
+        attempts.values().forEach(CoordinatedAttempt::reportSightings);
         uplink.flush(!attempts.isEmpty(), this::vitals);
     }
 
@@ -97,6 +98,8 @@ public final class Worker {
                 job.start(() -> engine.drive(spec, Duration.ofMillis(ageMillis), job));
             }
             case Order.Reply reply -> Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
+            case Order.Sighted sighted ->
+                Optional.ofNullable(jobs.get(sighted.job())).ifPresent(job -> job.deliver(sighted));
             case Order.DropJob(String id) ->
                 Optional.ofNullable(jobs.remove(id)).ifPresent(DrivenJob::drop);
             case Order.Start start -> {

@@ -127,6 +127,9 @@ public final class Coordinator extends Actor {
 
     @Override
     protected long advance() {
+        if (ledger.sighted() > handle.sightings().size()) {
+            handle.showSightings(ledger.sightings());
+        }
         if (tracing != null) {
             traceSome(tracing);
             return 0;

@@ -7,6 +7,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.message.Message;
 import org.reachline.shard.MarkingList;
+import org.reachline.shard.Sighting;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
@@ -18,6 +19,7 @@ final class Handle implements Exploration {
     private final CompletableFuture<Outcome> published;
     private volatile Progress progress = Progress.NONE;
     private volatile List<Assignment.Member> members;
+    private volatile List<Sighting> sightings = List.of();
     private volatile boolean suspending;
     private volatile boolean paused;
     private volatile List<MarkingList> markings = List.of();
@@ -37,6 +39,11 @@ final class Handle implements Exploration {
     @Override
     public Progress progress() {
         return progress;
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        return sightings;
     }
 
     @Override
@@ -78,6 +85,10 @@ final class Handle implements Exploration {
 
     void show(Progress shown) {
         progress = shown;
+    }
+
+    void showSightings(List<Sighting> shown) {
+        sightings = shown;
     }
 
     void complete(Outcome answer, List<MarkingList> lists) {

@@ -91,6 +91,10 @@ final class Ledger {
         return List.copyOf(sightings.values());
     }
 
+    int sighted() {
+        return sightings.size();
+    }
+
     /** Returns the sightings of deadlocks and violations. */
     List<Sighting> faults() {
         return sightings.values().stream()

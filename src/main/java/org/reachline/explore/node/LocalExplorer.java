@@ -21,6 +21,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.shard.MarkingList;
+import org.reachline.shard.Sighting;
 import org.reachline.shard.StateSpaces;
 import org.reachline.store.Checksum;
 import org.reachline.task.CheckOptions;
@@ -163,6 +164,11 @@ public final class LocalExplorer implements AutoCloseable {
         @Override
         public Progress progress() {
             return exploration.progress();
+        }
+
+        @Override
+        public List<Sighting> sightings() {
+            return exploration.sightings();
         }
 
         @Override

@@ -14,8 +14,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
+import org.reachline.check.FakeExploration;
 import org.reachline.check.Source;
 import org.reachline.check.TaskSpaces;
 import org.reachline.explore.Exploration;
@@ -29,6 +32,7 @@ import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
+import org.reachline.task.Witness;
 import org.reachline.testing.Draft;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -84,6 +88,41 @@ final class MarkingReuseTest {
         assertThat(answer.source()).isEqualTo(Source.STORED);
         assertThat(answer.outcome().work().exploredStates()).isZero();
         Outcomes.assertRight(edited, CanonicalTask.of(edited).restore(answer.outcome()));
+    }
+
+    @Test
+    void withoutMemoryForItsPathsAnEditedInvariantIsExplored() {
+        Task edited = Task.of(Models.parse(Models.PUSHER.replace("not ctl.holding or cyl.extended", "not ctl.worn")));
+        Task original = Task.of(Models.parse(Models.PUSHER));
+        try (TaskHistory history = new TaskHistory(store)) {
+            history.record(TaskProfile.of(original), new Forecast(false, 60_000, 1));
+        }
+        plan(original, new MemoryPool(0));
+
+        Answer answer = plan(edited, new MemoryPool(0));
+
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        Outcomes.assertRight(edited, CanonicalTask.of(edited).restore(answer.outcome()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TOO_LONG, true", "NOT_FOUND, false"})
+    void anOutcomeIsStoredOnlyIfMoreMemoryWouldGiveNoMoreTraces(Witness.Path path, boolean stored) {
+        Task task = Task.of(Models.parse(Models.PUSHER));
+        byte[] bytes = CanonicalTask.of(task).bytes();
+        FakeExploration search = new FakeExploration(1);
+        Outcome whole = PlainExplorer.explore(CanonicalTask.decode(bytes));
+        List<Witness> untraced = whole.witnesses().stream()
+                .map(witness -> Witness.untraced(witness.goal(), path))
+                .toList();
+        search.outcome().complete(new Outcome(true, whole.shares(), untraced, whole.work()));
+        try (Planner planner = new Planner(store, memory)) {
+            planner.start(bytes, ON_THREE_OWNERS, LocalExplorer.group(1), _ -> search)
+                    .answer()
+                    .join();
+
+            assertThat(planner.stored(bytes, CheckOptions.DEFAULT).isPresent()).isEqualTo(stored);
+        }
     }
 
     @Test

@@ -1,0 +1,26 @@
+package org.reachline.explore.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.message.Status;
+import org.reachline.task.Progress;
+
+final class LedgerTest {
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    @Test
+    void countingAndTracingShowTheirTimeAndTracingHoldsNoWorkersMemory() {
+        Ledger ledger = new Ledger();
+        Status searched = new Status(0, 0, 0, 0, 0, new long[] {7}, 1 << 30, SECOND_NANOS, 0, List.of());
+        ledger.record(searched);
+        ledger.recordWhole(searched);
+
+        assertThat(ledger.counting(SECOND_NANOS, 4))
+                .isEqualTo(new Progress(7, 0, Progress.Phase.COUNTING, 2_000, 4, 1 << 30));
+        assertThat(ledger.traced(SECOND_NANOS)).isEqualTo(new Progress(7, 0, Progress.Phase.TRACING, 2_000, 1, 0));
+        assertThat(ledger.traced(SECOND_NANOS).cpuMillis()).isEqualTo(3_000);
+    }
+}

@@ -7,31 +7,40 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.reachline.store.NumberReader;
-import org.reachline.store.NumberWriter;
 import org.reachline.task.MemoryAccount;
 
 /**
  * A store of sets of clock values, with every operation on them. One thread uses it at a time.
  *
- * <p>A set stays valid until the next {@link #collect}. Any operation may throw {@link
+ * <p>A set stays valid until the next {@link #tidy}, or if it is {@link #intern interned} until the next {@link #collect}. Any operation may throw {@link
  * org.reachline.task.NoVerdictException} for lack of memory, after which the store is of no further use.
  */
 public final class ClockSets {
+    private static final int FIRST_YOUNG_WORDS = 1 << 12;
+    private static final int MOST_YOUNG_WORDS = 1 << 17;
+    private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
+    private static final int LEAST_WORDS_IF_SHORT = 1 << 14;
+    private static final int GROWTH_BEFORE_COLLECTION = 3;
+
+    private final MemoryAccount memory;
     private final NodeStore store;
     private final EntryStack stack;
-    private final Collector collector;
+    private final UniqueNodes unique;
     private final Unions unions;
     private final Projector projector;
     private final TimeElapse elapse;
     private final MomentCounter counter;
     private final CacheSize cacheSize = new CacheSize();
     private final Interner interner = new Interner();
+    private long youngLimitWords = FIRST_YOUNG_WORDS;
+    private long droppedWords;
+    private long liveWords;
 
     public ClockSets(MemoryAccount memory) {
+        this.memory = memory;
         store = new NodeStore(memory);
         stack = new EntryStack(memory);
-        collector = new Collector(store, memory);
+        unique = new UniqueNodes(store, memory);
         unions = new Unions(store, stack, memory);
         projector = new Projector(store, stack, unions, memory);
         elapse = new TimeElapse(store, stack, unions, memory);
@@ -52,6 +61,11 @@ public final class ClockSets {
     public long addNew(int known, int offered) {
         cacheSize.countOperation();
         return unions.addNew(known, offered);
+    }
+
+    /** Returns what {@link #addNew} does for this union and these new members. */
+    public static long pair(int union, int fresh) {
+        return (long) union << Integer.SIZE | fresh;
     }
 
     public static int unionOf(long added) {
@@ -150,47 +164,88 @@ public final class ClockSets {
         return new MemberSearch(store, stack).find(set, anyHas);
     }
 
-    public SetWriter writer(NumberWriter out) {
-        return new SetWriter(store, out);
+    /** Returns a set with one more level on top, which holds a number. */
+    public int label(int set, int label) {
+        int base = stack.top;
+        stack.put(base, label, label + 1L, set);
+        return store.make(stack, base);
     }
 
-    public SetReader reader(NumberReader in) {
-        return new SetReader(store, stack, in);
+    /** Returns the number of a set that {@link #label} made, or of a subset of that which is not empty. */
+    public int labelOf(int labelled) {
+        return (int) Sets.end(store.lastEntry(labelled)) - 1;
     }
 
-    /** Returns a measure of the work done since the last collection. */
-    public int youngWords() {
-        return store.youngEnd - store.oldEnd;
+    /** Returns the set below a label. */
+    public int unlabel(int labelled) {
+        return Sets.child(store.lastEntry(labelled));
     }
 
-    /** Whether a set would be lost in a minor collection that did not keep it. */
-    public boolean isYoung(int set) {
-        return set >= store.oldEnd && set < Sets.LEAF;
+    /** Returns the lasting form of a set. Equal sets have the same one. */
+    public int intern(int set) {
+        return unique.intern(set);
     }
 
-    public boolean wantsCollection() {
-        return collector.minorDue();
+    public static boolean isInterned(int set) {
+        return !NodeStore.isYoung(set);
     }
 
-    /** Passes the sets that are to stay through a function, once each, and uses the results in their place. */
+    /** Reads the beginnings of some sets. See {@link Prefetch}. */
+    public void prefetch(int[] sets, int count) {
+        store.prefetch(sets, count);
+    }
+
+    public SetWriter newWriter() {
+        return new SetWriter(store);
+    }
+
+    public SetReader newReader() {
+        return new SetReader(this, unique, stack);
+    }
+
+    /** Returns a measure of all the work so far: the words of the nodes that were made. */
+    public long work() {
+        return droppedWords + store.young.usedWords();
+    }
+
+    public long internedWords() {
+        return store.old.usedWords();
+    }
+
+    /** Lets go of the sets that are not interned, if they are worth it. */
+    public void tidy() {
+        if (store.young.usedWords() > youngLimitWords) {
+            dropYoung();
+            youngLimitWords = Math.min(MOST_YOUNG_WORDS, 2 * youngLimitWords);
+        }
+    }
+
+    /** Passes the interned sets that are to stay through a function, and uses the results in their place. */
     @FunctionalInterface
     public interface Roots {
-        /** Unless {@code all} are wanted, it may leave out the sets that are not young. */
-        void update(boolean all, IntUnaryOperator keep);
+        void update(IntUnaryOperator keep);
     }
 
-    /** Whether the next collection should be a major one, given how many sets that would have to keep. */
-    public boolean wantsMajorCollection(long roots) {
-        return collector.majorDue(roots);
-    }
-
-    /** Frees the young nodes that are no longer needed, or all such nodes. The roots are updated several times. */
-    public void collect(boolean major, Roots roots) {
-        int cacheBits = cacheSize.next(youngWords());
-        collector.collectYoung(keep -> roots.update(false, keep));
-        if (major) {
-            collector.collectOld(keep -> roots.update(true, keep));
+    /** A collection visits every root, so it waits until there may be more garbage than that, or memory is short. */
+    public boolean wantsCollection(long roots) {
+        long words = store.old.usedWords();
+        if (words < liveWords + liveWords / 4 + LEAST_WORDS_IF_SHORT) {
+            return false;
         }
+        return words > Math.max(LEAST_WORDS_TO_COLLECT, GROWTH_BEFORE_COLLECTION * liveWords) + roots
+                || memory.roomBytes() < words * Long.BYTES;
+    }
+
+    /** Frees all sets but the roots, which are updated several times. */
+    public void collect(Roots roots) {
+        dropYoung();
+        Compactor.compact(store, unique, roots, memory);
+        liveWords = store.old.usedWords();
+    }
+
+    private void dropYoung() {
+        droppedWords += store.young.usedWords();
+        int cacheBits = cacheSize.next(store.young.usedWords());
         store.dropYoung(cacheBits);
         unions.forget(cacheBits);
         projector.forget(cacheBits);

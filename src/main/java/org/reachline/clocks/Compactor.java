@@ -1,93 +1,108 @@
 package org.reachline.clocks;
 
-import static org.reachline.clocks.NodeStore.FIRST_ADDRESS;
-import static org.reachline.clocks.NodeStore.HEADER_WORDS;
+import static org.reachline.clocks.NodeStore.FIRST_OLD;
+import static org.reachline.clocks.NodeStore.PAGE_BITS;
+import static org.reachline.clocks.NodeStore.first;
+import static org.reachline.clocks.NodeStore.limit;
+import static org.reachline.clocks.NodeStore.offset;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.child;
 
-import java.util.BitSet;
-import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import org.reachline.task.MemoryAccount;
 
 /**
- * One major collection of a {@link NodeStore} that has no young nodes. It slides the live nodes together in place.
+ * One collection of a {@link NodeStore} that has no young nodes. It moves the live nodes together, and reuses each page
+ * as soon as they have left it.
  *
  * <p>A node lies above its children, so one pass downward finds all that are live and one pass upward moves them. Neither
- * follows a reference: a node's new address is the number of live words below it.
+ * follows a reference: a node's new address is listed under the number of live nodes below it.
  */
 final class Compactor {
     private final NodeStore store;
-    private final long[] words;
 
-    /** A bit for each live word, and for each long of those how many words will lie below it. */
-    private long[] liveBits = {};
+    /** A bit for each address, and for each long of those how many live nodes lie below it. */
+    private final long[] live;
 
-    private final int[] addressOfBlock;
+    private final int[] liveBelow;
+    private int[] newAddresses = {};
 
-    private Compactor(NodeStore store) {
+    private Compactor(NodeStore store, MemoryAccount memory) {
         this.store = store;
-        words = store.words;
-        addressOfBlock = new int[store.oldEnd / Long.SIZE + 1];
+        live = memory.newLongs(store.old.endAddress() / Long.SIZE);
+        liveBelow = memory.newInts(live.length);
     }
 
-    /** See {@link ClockSets#collect} for the roots. */
-    static void compact(NodeStore store, Consumer<IntUnaryOperator> roots, MemoryAccount memory) {
-        long bytes = (long) (2 * Long.BYTES + Integer.BYTES) * (store.oldEnd / Long.SIZE + 1);
-        memory.take(bytes);
-        Compactor compactor = new Compactor(store);
-        BitSet live = compactor.findLive(roots);
-        compactor.assignAddresses(live);
-        roots.accept(compactor::moved);
-        compactor.slide(live);
-        memory.giveBack(bytes);
+    static void compact(NodeStore store, UniqueNodes unique, ClockSets.Roots roots, MemoryAccount memory) {
+        Compactor compactor = new Compactor(store, memory);
+        roots.update(compactor::mark);
+        compactor.newAddresses = memory.newInts(compactor.markChildren());
+        compactor.move();
+        roots.update(compactor::moved);
+        unique.rebuild(compactor.newAddresses);
+        store.old.trim(store.old.usedWords());
+        memory.free(compactor.live);
+        memory.free(compactor.liveBelow);
+        memory.free(compactor.newAddresses);
     }
 
     private static boolean isNode(int set) {
-        return set >= FIRST_ADDRESS && set < LEAF;
+        return set >= FIRST_OLD && set < LEAF;
     }
 
-    private BitSet findLive(Consumer<IntUnaryOperator> roots) {
-        BitSet live = new BitSet(store.oldEnd);
-        roots.accept(set -> {
-            live.set(isNode(set) ? set : 0);
-            return set;
-        });
-        for (int address = live.length() - 1; address >= FIRST_ADDRESS; address = live.previousSetBit(address - 1)) {
-            int limit = store.limit(address);
-            for (int index = address + HEADER_WORDS; index < limit; index++) {
-                live.set(isNode(child(words[index])) ? child(words[index]) : 0);
+    private int mark(int set) {
+        if (isNode(set)) {
+            live[set / Long.SIZE] |= 1L << set;
+        }
+        return set;
+    }
+
+    /** Returns the number of live nodes. */
+    private int markChildren() {
+        for (int block = live.length - 1; block >= 0; block--) {
+            for (long bits = live[block]; bits != 0; ) {
+                int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
+                int address = block * Long.SIZE + bit;
+                long[] words = store.page(address);
+                for (int index = first(address), limit = limit(words, address); index < limit; index++) {
+                    mark(child(words[index]));
+                }
+                bits = live[block] & ~(-1L << bit);
             }
-            live.set(address, limit);
         }
-        live.clear(0);
-        return live;
+        int count = 0;
+        for (int block = 0; block < live.length; block++) {
+            liveBelow[block] = count;
+            count += Long.bitCount(live[block]);
+        }
+        return count;
     }
 
-    private void assignAddresses(BitSet live) {
-        liveBits = live.toLongArray();
-        for (int block = 0, address = FIRST_ADDRESS; block < liveBits.length; block++) {
-            addressOfBlock[block] = address;
-            address += Long.bitCount(liveBits[block]);
+    private void move() {
+        long[][] pages = store.old.detach();
+        int moved = 0;
+        for (int page = 0; page < pages.length; page++) {
+            int firstBlock = (FIRST_OLD + (page << PAGE_BITS)) / Long.SIZE;
+            for (int block = firstBlock; block < firstBlock + NodeStore.PAGE_WORDS / Long.SIZE; block++) {
+                for (long bits = live[block]; bits != 0; bits &= bits - 1) {
+                    newAddresses[moved++] = move(pages[page], block * Long.SIZE + Long.numberOfTrailingZeros(bits));
+                }
+            }
+            store.old.recycle(pages[page]);
         }
+    }
+
+    private int move(long[] words, int address) {
+        int first = first(address);
+        int limit = limit(words, address);
+        for (int index = first; index < limit; index++) {
+            words[index] = Sets.entry(Sets.end(words[index]), moved(child(words[index])));
+        }
+        return store.write(store.old, words, first, limit - first, words[offset(address) + 1]);
     }
 
     private int moved(int set) {
         return isNode(set)
-                ? addressOfBlock[set / Long.SIZE] + Long.bitCount(liveBits[set / Long.SIZE] & ~(-1L << set))
+                ? newAddresses[liveBelow[set / Long.SIZE] + Long.bitCount(live[set / Long.SIZE] & ~(-1L << set))]
                 : set;
-    }
-
-    private void slide(BitSet live) {
-        int end = FIRST_ADDRESS;
-        for (int address = live.nextSetBit(0); address >= 0; ) {
-            int limit = store.limit(address);
-            for (int index = address; index < limit; index++) {
-                long word = words[index];
-                words[end++] = index < address + HEADER_WORDS ? word : Sets.entry(Sets.end(word), moved(child(word)));
-            }
-            address = live.nextSetBit(limit);
-        }
-        store.oldEnd = end;
     }
 }

@@ -1,7 +1,8 @@
 package org.reachline.clocks;
 
 import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
-import static org.reachline.clocks.NodeStore.HEADER_WORDS;
+import static org.reachline.clocks.NodeStore.first;
+import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.UNIT;
 import static org.reachline.clocks.Sets.child;
@@ -26,7 +27,8 @@ final class MemberSearch {
     long[] find(int set, IntPredicate anyHas) {
         for (int below = set; below != UNIT; ) {
             int address = store.open(below, FIRST_OPERAND);
-            long[] entries = Arrays.copyOfRange(store.words, address + HEADER_WORDS, store.limit(address));
+            long[] words = store.page(address);
+            long[] entries = Arrays.copyOfRange(words, first(address), limit(words, address));
             long low = child(entries[0]) == EMPTY ? end(entries[0]) : 0;
             long high = end(entries[entries.length - 1]) - 1;
             while (low < high) {

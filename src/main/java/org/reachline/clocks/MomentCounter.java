@@ -1,7 +1,8 @@
 package org.reachline.clocks;
 
 import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
-import static org.reachline.clocks.NodeStore.HEADER_WORDS;
+import static org.reachline.clocks.NodeStore.first;
+import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.INFINITY;
 import static org.reachline.clocks.Sets.child;
@@ -93,8 +94,9 @@ final class MomentCounter {
         } else {
             int address = store.open(set, FIRST_OPERAND);
             long from = 0;
-            for (int index = address + HEADER_WORDS, limit = store.limit(address); index < limit; index++) {
-                long entry = store.words[index];
+            long[] words = store.page(address);
+            for (int index = first(address), limit = limit(words, address); index < limit; index++) {
+                long entry = words[index];
                 if (child(entry) != EMPTY) {
                     addValues(from, end(entry) - 1, child(entry), query, depth);
                 }

@@ -12,37 +12,46 @@ import java.util.Arrays;
 import org.reachline.task.MemoryAccount;
 
 /**
- * The immutable nodes of many sets, in one array. One thread uses it at a time.
+ * The immutable nodes of many sets, in pages. One thread uses it at a time.
  *
- * <p>Most nodes die at once, so they are generational. Old nodes lie first and are unique. Young nodes follow, and are
- * shared only as far as a small table remembers them. So equal references mean equal sets, but not the reverse.
+ * <p>Most nodes die at once, so operations make <i>young</i> nodes, which are shared only as far as a small table
+ * remembers them. So equal references mean equal sets, but not the reverse. {@link UniqueNodes} copies those that are to
+ * last among the <i>old</i> nodes, which are unique, refer to no young ones and lie above their children.
  *
- * <p>A node is a header (its number of entries, and a mark that is 0 between traversals), its number of members (0 until
- * it is asked for), and its entries. The array is replaced when it grows, but a copy of {@link #words} stays good for
- * reading the nodes that it held.
+ * <p>A node is a header (its number of entries, and for a young node its old copy or 0), its number of members (0 until
+ * it is asked for), and its entries.
  */
 final class NodeStore {
     static final int HEADER_WORDS = 2;
+    static final int PAGE_BITS = 15;
+    static final int PAGE_WORDS = 1 << PAGE_BITS;
 
-    /** The addresses at which leaves are spelled out: one for each operand of an operation. */
+    /** The addresses at which leaves are spelled out: one for each operand of an operation. They fill the first page. */
     static final int FIRST_OPERAND = 2;
 
     static final int SECOND_OPERAND = FIRST_OPERAND + HEADER_WORDS + 2;
-    static final int FIRST_ADDRESS = SECOND_OPERAND + HEADER_WORDS + 2;
+    static final int FIRST_OLD = PAGE_WORDS;
+    static final int FIRST_YOUNG = LEAF - LEAF / 4;
+    private static final int SPARE_YOUNG_WORDS = 1 << 20;
 
+    final Region old;
+    final Region young;
     private final MemoryAccount memory;
+    private final long[][] pages = new long[LEAF >>> PAGE_BITS][];
+    private final long[] operands = new long[SECOND_OPERAND + HEADER_WORDS + 2];
+    private final Prefetch prefetch = new Prefetch();
     private long[] recent;
-    long[] words;
-
-    /** The first young address, and the first free one. */
-    int oldEnd = FIRST_ADDRESS;
-
-    int youngEnd = FIRST_ADDRESS;
 
     NodeStore(MemoryAccount memory) {
         this.memory = memory;
-        words = memory.newLongs(1 << 11);
+        pages[0] = operands;
+        old = new Region(pages, FIRST_OLD, FIRST_YOUNG, memory);
+        young = new Region(pages, FIRST_YOUNG, LEAF, memory);
         recent = memory.newLongs(1 << CacheSize.FIRST_BITS);
+    }
+
+    static boolean isYoung(int set) {
+        return set >>> 28 == FIRST_YOUNG >>> 28;
     }
 
     /**
@@ -55,23 +64,35 @@ final class NodeStore {
         }
         int low = Sets.low(set);
         int length = low == 0 ? 1 : 2;
-        words[operand] = header(length);
-        words[operand + HEADER_WORDS] = entry(low, EMPTY);
-        words[operand + HEADER_WORDS + length - 1] = entry(Sets.high(set) + 1, UNIT);
+        operands[operand] = header(length);
+        operands[operand + HEADER_WORDS] = entry(low, EMPTY);
+        operands[operand + HEADER_WORDS + length - 1] = entry(Sets.high(set) + 1, UNIT);
         return operand;
     }
 
+    long[] page(int address) {
+        return pages[address >>> PAGE_BITS];
+    }
+
+    /** Returns the index of a node's header in its page. */
+    static int offset(int address) {
+        return address & PAGE_WORDS - 1;
+    }
+
+    /** Returns the index of a node's first entry in its page. */
+    static int first(int address) {
+        return offset(address) + HEADER_WORDS;
+    }
+
     /** Returns the index after a node's last entry. */
-    int limit(int address) {
-        return address + HEADER_WORDS + (int) (words[address] >>> Integer.SIZE);
+    static int limit(long[] page, int address) {
+        return first(address) + (int) (page[offset(address)] >>> Integer.SIZE);
     }
 
-    int mark(int address) {
-        return (int) words[address];
-    }
-
-    void setMark(int address, int mark) {
-        words[address] = (words[address] & -1L << Integer.SIZE) | Integer.toUnsignedLong(mark);
+    long lastEntry(int set) {
+        int address = open(set, FIRST_OPERAND);
+        long[] words = page(address);
+        return words[limit(words, address) - 1];
     }
 
     /** Pops the entries from {@code base} on, and returns the set that has them. */
@@ -93,15 +114,10 @@ final class NodeStore {
         long hash = hash(entries, base, length);
         int slot = (int) hash & recent.length - 1;
         long known = recent[slot];
-        if (known >>> Integer.SIZE == hash && has(words, (int) known, entries, base, length)) {
+        if (known >>> Integer.SIZE == hash && has((int) known, entries, base, length)) {
             return (int) known;
         }
-        int address = youngEnd;
-        if (HEADER_WORDS + length > words.length - address) {
-            reserve(HEADER_WORDS + length);
-        }
-        write(words, address, entries, base, length);
-        youngEnd += HEADER_WORDS + length;
+        int address = write(young, entries, base, length, 0);
         recent[slot] = hash << Integer.SIZE | address;
         return address;
     }
@@ -114,36 +130,38 @@ final class NodeStore {
         if (set >= LEAF) {
             return Sets.high(set) - Sets.low(set) + 1L;
         }
-        long size = words[set + 1];
+        long size = page(set)[offset(set) + 1];
         return size != 0 ? size : measure(set);
     }
 
     private long measure(int address) {
+        long[] words = page(address);
         long size = 0;
         long from = 0;
-        for (int index = address + HEADER_WORDS, limit = limit(address); index < limit; index++) {
+        for (int index = first(address), limit = limit(words, address); index < limit; index++) {
             long entry = words[index];
             size = Math.addExact(size, Math.multiplyExact(end(entry) - from, size(child(entry))));
             from = end(entry);
         }
-        words[address + 1] = size;
+        words[offset(address) + 1] = size;
         return size;
     }
 
-    /** Makes room for this many more words. */
-    void reserve(int moreWords) {
-        long needed = (long) youngEnd + moreWords;
-        if (needed >= LEAF) {
-            throw MemoryAccount.full();
+    void prefetch(int[] sets, int count) {
+        int read = 0;
+        for (int index = 0; index < count; index++) {
+            int address = sets[index] < LEAF ? sets[index] : 0;
+            read += (int) page(address)[offset(address) + 1];
         }
-        if (needed > words.length) {
-            words = memory.resize(words, Math.min(LEAF, needed + needed / 2));
-        }
+        prefetch.use(read);
     }
 
     /** Forgets the young nodes, and takes on a {@link CacheSize}. */
     void dropYoung(int cacheBits) {
-        youngEnd = oldEnd;
+        for (long[] words : young.detach()) {
+            young.recycle(words);
+        }
+        young.trim(SPARE_YOUNG_WORDS);
         if (recent.length != 1 << cacheBits) {
             memory.free(recent);
             recent = memory.newLongs(1L << cacheBits);
@@ -161,22 +179,27 @@ final class NodeStore {
         return ((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE | 1L << 31;
     }
 
-    static boolean has(long[] nodes, int address, long[] entries, int from, int length) {
-        if (nodes[address] >>> Integer.SIZE != length) {
+    boolean has(int address, long[] entries, int from, int length) {
+        long[] words = page(address);
+        if (words[offset(address)] >>> Integer.SIZE != length) {
             return false;
         }
-        for (int index = 0; index < length; index++) {
-            if (nodes[address + HEADER_WORDS + index] != entries[from + index]) {
+        for (int index = 0, first = first(address); index < length; index++) {
+            if (words[first + index] != entries[from + index]) {
                 return false;
             }
         }
         return true;
     }
 
-    static void write(long[] nodes, int address, long[] entries, int from, int length) {
-        nodes[address] = header(length);
-        nodes[address + 1] = 0;
-        System.arraycopy(entries, from, nodes, address + HEADER_WORDS, length);
+    /** Adds a node to a region, and returns its address. */
+    int write(Region region, long[] entries, int from, int length, long size) {
+        int address = region.allocate(HEADER_WORDS + length);
+        long[] words = page(address);
+        words[offset(address)] = header(length);
+        words[offset(address) + 1] = size;
+        System.arraycopy(entries, from, words, first(address), length);
+        return address;
     }
 
     private static long header(int length) {

@@ -6,6 +6,9 @@ package org.reachline.clocks;
  * only if the sum of what it read is handed over here.
  */
 public final class Prefetch {
+    /** So many lines still fit into the first cache. */
+    public static final int AT_ONCE = 256;
+
     @SuppressWarnings("UnusedVariable") // Writing it is the point.
     private int sum;
 

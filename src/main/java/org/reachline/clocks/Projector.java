@@ -1,7 +1,8 @@
 package org.reachline.clocks;
 
 import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
-import static org.reachline.clocks.NodeStore.HEADER_WORDS;
+import static org.reachline.clocks.NodeStore.first;
+import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.LARGEST_IN_LEAF;
 import static org.reachline.clocks.Sets.LEAF;
@@ -68,10 +69,9 @@ final class Projector {
         }
         boolean any = false;
         long from = 0;
-        for (int index = set + HEADER_WORDS, limit = store.limit(set);
-                index < limit && from <= guard.high && !any;
-                index++) {
-            long entry = store.words[index];
+        long[] words = store.page(set);
+        for (int index = first(set), limit = limit(words, set); index < limit && from <= guard.high && !any; index++) {
+            long entry = words[index];
             from = end(entry);
             any = child(entry) != EMPTY && from > guard.low && meets(child(entry), guard.next);
         }
@@ -91,12 +91,12 @@ final class Projector {
 
     private int keep(int set, Projection step, long copied) {
         int address = store.open(set, FIRST_OPERAND);
-        int limit = store.limit(address);
-        long[] words = store.words;
+        long[] words = store.page(address);
+        int limit = limit(words, address);
         int base = stack.top;
         int capped = EMPTY;
         long from = 0;
-        for (int index = address + HEADER_WORDS; index < limit && from <= step.high; index++) {
+        for (int index = first(address); index < limit && from <= step.high; index++) {
             long entry = words[index];
             long low = Math.max(from, step.low);
             long end = Math.min(end(entry), step.high + 1);
@@ -118,11 +118,11 @@ final class Projector {
 
     private int drop(int set, Projection step, long copied) {
         int address = store.open(set, FIRST_OPERAND);
-        int limit = store.limit(address);
-        long[] words = store.words;
+        long[] words = store.page(address);
+        int limit = limit(words, address);
         int base = stack.top;
         long from = 0;
-        for (int index = address + HEADER_WORDS; index < limit && from <= step.high; index++) {
+        for (int index = first(address); index < limit && from <= step.high; index++) {
             long entry = words[index];
             from = end(entry);
             if (child(entry) != EMPTY && from > step.low) {
@@ -148,11 +148,11 @@ final class Projector {
 
     private int copy(int set, Projection step) {
         int address = store.open(set, FIRST_OPERAND);
-        int limit = store.limit(address);
-        long[] words = store.words;
+        long[] words = store.page(address);
+        int limit = limit(words, address);
         int base = stack.top;
         long value = 0;
-        for (int index = address + HEADER_WORDS; index < limit; index++) {
+        for (int index = first(address); index < limit; index++) {
             long entry = words[index];
             for (; child(entry) != EMPTY && value < end(entry); value++) {
                 stack.put(base, value, value + 1, project(child(entry), step.next, value));

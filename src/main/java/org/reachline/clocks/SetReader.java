@@ -3,42 +3,66 @@ package org.reachline.clocks;
 import static org.reachline.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import org.reachline.store.NumberReader;
 
-/** Reads the sets that one {@link SetWriter} wrote, in their order. Nothing is collected while it is in use. */
-public final class SetReader {
-    private final NodeStore store;
+/** Reads the sets that one {@link SetWriter} wrote, in their order, and interns them. */
+public final class SetReader implements ClockSets.Roots {
+    private final ClockSets sets;
+    private final UniqueNodes unique;
     private final EntryStack stack;
-    private final NumberReader in;
-    private final IntArrayList nodes = new IntArrayList();
+    private final IntArrayList known = new IntArrayList();
 
-    SetReader(NodeStore store, EntryStack stack, NumberReader in) {
-        this.store = store;
+    SetReader(ClockSets sets, UniqueNodes unique, EntryStack stack) {
+        this.sets = sets;
+        this.unique = unique;
         this.stack = stack;
-        this.in = in;
     }
 
-    public int read() {
+    /** Reads what {@link SetWriter#writeLabelled} wrote. */
+    public int readLabelled(NumberReader in, IntSupplier readLabel) {
         long first = in.readLong();
+        if (first != (SetWriter.LABELLED << SetWriter.KIND_BITS | SetWriter.TERMINAL)) {
+            return read(first, in);
+        }
+        int label = readLabel.getAsInt();
+        return remember(sets.intern(sets.label(read(in), label)));
+    }
+
+    /** It goes on after a collection in which it was a root. */
+    @Override
+    public void update(IntUnaryOperator keep) {
+        known.replaceAll(keep);
+    }
+
+    int read(NumberReader in) {
+        return read(in.readLong(), in);
+    }
+
+    private int read(long first, NumberReader in) {
         int number = (int) (first >>> SetWriter.KIND_BITS);
         return switch ((int) first & (1 << SetWriter.KIND_BITS) - 1) {
             case SetWriter.TERMINAL -> number;
             case SetWriter.INTERVAL -> Sets.leaf(number, number + in.readInt());
-            case SetWriter.EARLIER -> nodes.getInt(nodes.size() - 1 - number);
-            default -> readNode(number);
+            case SetWriter.EARLIER -> known.getInt(known.size() - 1 - number);
+            default -> readNode(number, in);
         };
     }
 
-    private int readNode(int entries) {
+    private int readNode(int entries, NumberReader in) {
         int base = stack.top;
         long end = 0;
         for (int index = 0; index < entries; index++) {
             long shape = in.readLong();
             end += shape >>> 1;
-            stack.append(base, end, (shape & 1) == 1 ? EMPTY : read());
+            stack.append(base, end, (shape & 1) == 1 ? EMPTY : read(in));
         }
-        int node = store.make(stack, base);
-        nodes.add(node);
-        return node;
+        return remember(unique.intern(stack, base, 0));
+    }
+
+    private int remember(int set) {
+        known.add(set);
+        return set;
     }
 }

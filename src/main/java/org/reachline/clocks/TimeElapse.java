@@ -1,7 +1,8 @@
 package org.reachline.clocks;
 
 import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
-import static org.reachline.clocks.NodeStore.HEADER_WORDS;
+import static org.reachline.clocks.NodeStore.first;
+import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.INFINITY;
 import static org.reachline.clocks.Sets.LARGEST_IN_LEAF;
@@ -54,10 +55,10 @@ final class TimeElapse {
     }
 
     private int sweep(int set, WaitRule rule) {
-        int at = store.open(set, FIRST_OPERAND);
-        int limit = store.limit(at);
-        long[] words = store.words;
-        at += HEADER_WORDS;
+        int address = store.open(set, FIRST_OPERAND);
+        long[] words = store.page(address);
+        int limit = limit(words, address);
+        int at = first(address);
         long entry = words[at];
         int base = stack.top;
         int span = 0;
@@ -110,10 +111,10 @@ final class TimeElapse {
         if (cache.holds(slot, key)) {
             return cache.value(slot);
         }
-        long[] words = store.words;
-        int first = set + HEADER_WORDS;
+        long[] words = store.page(set);
+        int first = first(set);
         long least = INFINITY;
-        for (int index = store.limit(set) - 1; index >= first && least > 0; index--) {
+        for (int index = limit(words, set) - 1; index >= first && least > 0; index--) {
             if (child(words[index]) != EMPTY) {
                 long from = index == first ? 0 : end(words[index - 1]);
                 least = Math.min(least, activity.distance(from, end(words[index]) - 1));
@@ -148,13 +149,13 @@ final class TimeElapse {
 
     private int shiftNode(int set, WaitRule rule, long wait) {
         int address = store.open(set, FIRST_OPERAND);
-        int limit = store.limit(address);
-        long[] words = store.words;
+        long[] words = store.page(address);
+        int limit = limit(words, address);
         int base = stack.top;
         int stopped = EMPTY;
         int span = 0;
         long from = 0;
-        for (int index = address + HEADER_WORDS; index < limit; index++) {
+        for (int index = first(address); index < limit; index++) {
             long entry = words[index];
             while (child(entry) != EMPTY && from < end(entry)) {
                 while (rule.ends[span] <= from) {

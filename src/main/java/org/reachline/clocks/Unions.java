@@ -1,8 +1,10 @@
 package org.reachline.clocks;
 
+import static org.reachline.clocks.ClockSets.pair;
 import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
-import static org.reachline.clocks.NodeStore.HEADER_WORDS;
 import static org.reachline.clocks.NodeStore.SECOND_OPERAND;
+import static org.reachline.clocks.NodeStore.first;
+import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.REST;
@@ -59,17 +61,18 @@ final class Unions {
     private int merge(int one, int other) {
         int left = store.open(one, FIRST_OPERAND);
         int right = store.open(other, SECOND_OPERAND);
-        int leftLimit = store.limit(left);
-        int rightLimit = store.limit(right);
-        left += HEADER_WORDS;
-        right += HEADER_WORDS;
-        long[] words = store.words;
+        long[] leftWords = store.page(left);
+        long[] rightWords = store.page(right);
+        int leftLimit = limit(leftWords, left);
+        int rightLimit = limit(rightWords, right);
+        left = first(left);
+        right = first(right);
         int base = stack.top;
         int differsFromOne = 0;
         int differsFromOther = 0;
         while (left < leftLimit || right < rightLimit) {
-            long leftEntry = left < leftLimit ? words[left] : REST;
-            long rightEntry = right < rightLimit ? words[right] : REST;
+            long leftEntry = left < leftLimit ? leftWords[left] : REST;
+            long rightEntry = right < rightLimit ? rightWords[right] : REST;
             long end = Math.min(end(leftEntry), end(rightEntry));
             int child = union(child(leftEntry), child(rightEntry));
             differsFromOne |= child ^ child(leftEntry);
@@ -125,20 +128,21 @@ final class Unions {
     private long addNode(int known, int offered) {
         int left = store.open(known, FIRST_OPERAND);
         int right = store.open(offered, SECOND_OPERAND);
-        int leftLimit = store.limit(left);
-        int rightLimit = store.limit(right);
-        long[] words = store.words;
+        long[] leftWords = store.page(left);
+        long[] rightWords = store.page(right);
+        int leftLimit = limit(leftWords, left);
+        int rightLimit = limit(rightWords, right);
         int base = stack.top;
         int changeBase = changes.top;
         int differsFromOffered = 0;
-        int at = left + HEADER_WORDS;
-        long leftEntry = words[at];
+        int at = first(left);
+        long leftEntry = leftWords[at];
         long from = 0;
-        for (int index = right + HEADER_WORDS; index < rightLimit; index++) {
-            long rightEntry = words[index];
+        for (int index = first(right); index < rightLimit; index++) {
+            long rightEntry = rightWords[index];
             while (child(rightEntry) != EMPTY && from < end(rightEntry)) {
                 while (end(leftEntry) <= from) {
-                    leftEntry = ++at < leftLimit ? words[at] : REST;
+                    leftEntry = ++at < leftLimit ? leftWords[at] : REST;
                 }
                 long end = Math.min(end(leftEntry), end(rightEntry));
                 long both = addNew(child(leftEntry), child(rightEntry));
@@ -156,7 +160,7 @@ final class Unions {
         }
         int fresh = differsFromOffered == 0 ? offered : store.make(stack, base);
         stack.top = base;
-        return pair(overwrite(words, left + HEADER_WORDS, leftLimit, changeBase), fresh);
+        return pair(overwrite(leftWords, first(left), leftLimit, changeBase), fresh);
     }
 
     /** Pops the changes, and returns the set of some entries in which the changes' children replace theirs. */
@@ -184,9 +188,5 @@ final class Unions {
         }
         changes.top = changeBase;
         return store.make(stack, base);
-    }
-
-    private static long pair(int union, int fresh) {
-        return (long) union << Integer.SIZE | fresh;
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.semantics;
 
 import java.util.Arrays;
+import org.reachline.model.Transition.Take;
 
 /**
  * A conjunction of intervals on the clocks of places, which grows and shrinks like a stack. A place may occur several
@@ -27,6 +28,16 @@ public final class ClockGuard {
     /** Is inclusive, and {@link Long#MAX_VALUE} if there is no bound. */
     public long high(int index) {
         return highs[index];
+    }
+
+    /** Replaces its intervals by the windows of some transitions. */
+    public void restrictTo(Net net, int[] transitions) {
+        size = 0;
+        for (int transition : transitions) {
+            for (Take take : net.timedTakes(transition)) {
+                push(take.place(), take.earliest(), take.latest());
+            }
+        }
     }
 
     void push(int place, long low, long high) {

@@ -152,6 +152,11 @@ public final class Net {
         return anytime[transition];
     }
 
+    /** Whether a spontaneous transition is due whenever it is enabled, whatever the clocks. */
+    public boolean isInstant(int transition) {
+        return arcs[transition].timedTakes().length == 0 && !anytime[transition];
+    }
+
     /** Returns a transition and all that it may force, directly or not. */
     public BitSet cascade(int transition) {
         BitSet cascade = new BitSet();

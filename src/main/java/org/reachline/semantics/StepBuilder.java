@@ -2,6 +2,8 @@ package org.reachline.semantics;
 
 import java.util.BitSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -25,9 +27,11 @@ final class StepBuilder {
 
     private int[] marking = {};
     private final Predicate<Take> inWindow;
+    private final @Nullable TokenReads reads;
 
     /** {@code inWindow} tells whether the clock of a timed arc's place lies in its interval. */
-    StepBuilder(Net net, Predicate<Take> inWindow) {
+    StepBuilder(Net net, Predicate<Take> inWindow, @Nullable TokenReads reads) {
+        this.reads = reads;
         this.net = net;
         this.inWindow = inWindow;
         members = new int[net.transitionCount()];
@@ -52,7 +56,19 @@ final class StepBuilder {
     /** Whether the tokens suffice for the set and this transition. */
     boolean hasTokensFor(int transition) {
         for (Take take : net.arcs(transition).takes()) {
-            if (taken[take.place()] + take.weight() > marking[take.place()]) {
+            if (!holds(take.place(), taken[take.place()] + take.weight())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean passesTests(int transition) {
+        for (Transition.Test test : net.arcs(transition).tests()) {
+            if (reads != null && test.place() != Transition.Test.NO_PLACE) {
+                reads.compared(test.place(), test.threshold());
+            }
+            if (!test.holds(marking)) {
                 return false;
             }
         }
@@ -146,7 +162,7 @@ final class StepBuilder {
     private boolean isContested(int transition) {
         for (Take take : net.arcs(transition).takes()) {
             int place = take.place();
-            if (taken[place] + undecidedDemand[place] + take.weight() > marking[place]) {
+            if (!holds(place, taken[place] + undecidedDemand[place] + take.weight())) {
                 return true;
             }
         }
@@ -174,16 +190,22 @@ final class StepBuilder {
     }
 
     private boolean isOpen(int transition) {
-        Net.Arcs arcs = net.arcs(transition);
-        if (!arcs.testsHold(marking)) {
+        if (!passesTests(transition)) {
             return false;
         }
-        for (Take take : arcs.timedTakes()) {
+        for (Take take : net.arcs(transition).timedTakes()) {
             if (!inWindow.test(take)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean holds(int place, long tokens) {
+        if (reads != null) {
+            reads.compared(place, tokens);
+        }
+        return marking[place] >= tokens;
     }
 
     private void addTakes(int transition, long[] sums, long sign) {

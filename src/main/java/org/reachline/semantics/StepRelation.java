@@ -1,7 +1,5 @@
 package org.reachline.semantics;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -18,16 +16,6 @@ public final class StepRelation {
     private final Net net;
     private final StepBuilder builder;
     private final ClockGuard guard = new ClockGuard();
-    private final StepBuilder.Completion completion = this::completed;
-
-    /** The spontaneous transitions by the first place that they take from, and those that take nothing. */
-    private final int[][] spontaneousAt;
-
-    private final int[] sources;
-    private final int[] starters;
-    private final Visitor visitor;
-    private int starterCount;
-    private boolean urgent;
 
     /** A bound that the guard leaves undecided: the values below it differ from the others. */
     private int dividedPlace = NO_PLACE;
@@ -39,108 +27,60 @@ public final class StepRelation {
         /** Takes the first {@code count} transitions. */
         void step(ClockGuard guard, int[] transitions, int count);
 
-        /**
-         * Under concurrent firing: whether steps under this guard, or a narrower one, are of any interest. The guard's
-         * first {@code wanted} intervals are none, or the last guard of that size that it was asked about and wanted.
-         */
-        boolean wants(ClockGuard guard, int wanted);
+        /** Whether steps under one side of a divided guard are of any interest. */
+        boolean wants(ClockGuard guard);
     }
 
-    public StepRelation(Net net, Visitor visitor) {
+    /** Its answers depend on the marking only through the comparisons that {@code reads} is told of. */
+    public StepRelation(Net net, TokenReads reads) {
         this.net = net;
-        this.visitor = visitor;
-        builder = new StepBuilder(net, this::inWindow);
-        starters = new int[net.spontaneous().length];
-        IntArrayList[] byPlace = new IntArrayList[net.placeCount() + 1];
-        Arrays.setAll(byPlace, _ -> new IntArrayList(0));
-        for (int transition : net.spontaneous()) {
-            Take[] takes = net.arcs(transition).takes();
-            byPlace[takes.length == 0 ? net.placeCount() : takes[0].place()].add(transition);
-        }
-        spontaneousAt = Arrays.stream(byPlace).map(IntArrayList::toIntArray).toArray(int[][]::new);
-        sources = spontaneousAt[net.placeCount()];
+        builder = new StepBuilder(net, this::inWindow, reads);
     }
 
-    /** Turns to a marking, whose places with tokens are the first {@code markedCount} of {@code marked}. */
-    public void open(int[] marking, int[] marked, int markedCount) {
+    public void moveTo(int[] marking) {
         builder.moveTo(marking);
-        starterCount = 0;
-        urgent = false;
-        consider(sources, marking);
-        for (int index = 0; index < markedCount; index++) {
-            consider(spontaneousAt[marked[index]], marking);
+    }
+
+    /** Whether a spontaneous transition is feasible alone for some clock values. */
+    public boolean isEnabled(int transition) {
+        return builder.hasTokensFor(transition) && builder.passesTests(transition);
+    }
+
+    /** Visits the steps that start with some enabled transitions. There are none if those compete for tokens. */
+    public void visitSteps(int[] start, Visitor visitor) {
+        int pushed = 0;
+        for (; pushed < start.length && builder.hasTokensFor(start[pushed]); pushed++) {
+            builder.push(start[pushed]);
+        }
+        if (pushed == start.length) {
+            guard.restrictTo(net, start);
+            complete(visitor);
+        }
+        for (; pushed > 0; pushed--) {
+            builder.pop();
         }
     }
 
-    /** Whether a transition is due whatever the clocks, so that no time passes. */
-    public boolean urgent() {
-        return urgent;
-    }
-
-    /** Returns how many spontaneous transitions are feasible alone for some clock values. */
-    public int starterCount() {
-        return starterCount;
-    }
-
-    public int starter(int index) {
-        return starters[index];
-    }
-
-    public void visitSteps() {
-        start(0);
-    }
-
-    private void consider(int[] transitions, int[] marking) {
-        for (int transition : transitions) {
-            Net.Arcs arcs = net.arcs(transition);
-            if (arcs.testsHold(marking) && builder.hasTokensFor(transition)) {
-                starters[starterCount++] = transition;
-                urgent |= arcs.timedTakes().length == 0 && !net.anytime(transition);
-            }
-        }
-    }
-
-    private void start(int from) {
-        for (int index = from; index < starterCount; index++) {
-            int transition = starters[index];
-            if (from == 0 || builder.hasTokensFor(transition)) {
-                int guardSize = guard.size();
-                for (Take take : net.timedTakes(transition)) {
-                    guard.push(take.place(), take.earliest(), take.latest());
-                }
-                if (!net.concurrent() || visitor.wants(guard, guardSize)) {
-                    builder.push(transition);
-                    complete();
-                    if (net.concurrent()) {
-                        start(index + 1);
-                    }
-                    builder.pop();
-                }
-                guard.truncate(guardSize);
-            }
-        }
-    }
-
-    private void complete() {
+    private void complete(Visitor visitor) {
         dividedPlace = NO_PLACE;
-        builder.complete(completion);
+        builder.complete((transitions, count) -> completed(transitions, count, visitor));
         int place = dividedPlace;
         long value = dividingValue;
         if (place != NO_PLACE) {
-            completeWithin(place, 0, value - 1);
-            completeWithin(place, value, Long.MAX_VALUE);
+            completeWithin(place, 0, value - 1, visitor);
+            completeWithin(place, value, Long.MAX_VALUE, visitor);
         }
     }
 
-    private void completeWithin(int place, long low, long high) {
+    private void completeWithin(int place, long low, long high, Visitor visitor) {
         guard.push(place, low, high);
-        if (!net.concurrent() || visitor.wants(guard, guard.size() - 1)) {
-            complete();
+        if (visitor.wants(guard)) {
+            complete(visitor);
         }
         guard.truncate(guard.size() - 1);
     }
 
-    private boolean completed(int[] transitions, int count) {
+    private boolean completed(int[] transitions, int count, Visitor visitor) {
         if (dividedPlace == NO_PLACE) {
             visitor.step(guard, transitions, count);
         }

@@ -25,7 +25,7 @@ public final class Stepper {
 
     public Stepper(Net net) {
         this.net = net;
-        builder = new StepBuilder(net, this::inWindow);
+        builder = new StepBuilder(net, this::inWindow, null);
         starters = new int[net.spontaneous().length];
         openings = new long[starters.length];
         closings = new long[starters.length];

@@ -18,6 +18,14 @@ public interface Shards extends AutoCloseable {
     @FunctionalInterface
     interface Outlet {
         void send(int owner, byte[] batch);
+
+        /**
+         * Whether, until the next {@link #assign}, that owner's present tables take in these batches in order, and none
+         * after one that is lost. A batch may then refer to what earlier ones said.
+         */
+        default boolean keepsOrder() {
+            return false;
+        }
     }
 
     /**

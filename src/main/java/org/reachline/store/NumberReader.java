@@ -33,6 +33,12 @@ public final class NumberReader {
         return Math.toIntExact(readLong());
     }
 
+    /** Reads what {@link NumberWriter#writeWord} wrote. */
+    public int readWord() {
+        position += Integer.BYTES;
+        return (int) NumberWriter.WORDS.get(bytes, position - Integer.BYTES);
+    }
+
     public boolean readFlag() {
         return readLong() != 0;
     }

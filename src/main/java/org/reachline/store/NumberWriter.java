@@ -1,5 +1,8 @@
 package org.reachline.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -8,6 +11,7 @@ import java.util.function.BiConsumer;
 
 /** Writes non-negative numbers in seven bits a byte, so that equal sequences give equal bytes. Not thread-safe. */
 public final class NumberWriter {
+    static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_NUMBER_BYTES = 10;
 
     private byte[] bytes = new byte[64];
@@ -20,6 +24,14 @@ public final class NumberWriter {
             bytes[length++] = (byte) (rest | 0x80);
         }
         bytes[length++] = (byte) rest;
+        return this;
+    }
+
+    /** Writes all 32 bits in four bytes. */
+    public NumberWriter writeWord(int word) {
+        reserve(Integer.BYTES);
+        WORDS.set(bytes, length, word);
+        length += Integer.BYTES;
         return this;
     }
 

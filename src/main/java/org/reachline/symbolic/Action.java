@@ -16,13 +16,12 @@ final class Action {
     /** The source of a clock that starts anew. */
     static final int RESET = -1;
 
-    final int id;
     final Timing timing;
 
-    /** Turns the moments of the timing into the successors, which have the layout {@link #result}. */
+    /** Turns the moments of the timing into the successors, whose levels the normalisation then puts in order. */
     final Projection projection;
 
-    final Layout result;
+    final Layouts.Conversion normalisation;
 
     /** Is null if no moment lies in the guard. */
     final @Nullable Box guard;
@@ -33,6 +32,9 @@ final class Action {
     /** Whether it applies to the moments of a set, and not to the set itself. */
     final boolean waits;
 
+    /** Whether it only asks if any moment lies in the guard. */
+    final boolean tests;
+
     private final boolean switches;
     private final long[] keptStops;
     private @Nullable MomentQuery passing;
@@ -42,20 +44,20 @@ final class Action {
      * @param stops those of the target's clocks
      * @param sources for each of those, the level whose value it takes over, or {@link #RESET}
      */
-    record Effect(long[] stops, int[] sources, boolean switches) {}
+    record Target(long[] stops, int[] sources, Effect.Kind kind) {}
 
-    Action(int id, ClockSets sets, Layouts layouts, Timing timing, @Nullable Box guard, Effect effect) {
-        this.id = id;
+    Action(ClockSets sets, Layouts layouts, Timing timing, @Nullable Box guard, Target target) {
         this.timing = timing;
         this.guard = guard;
-        switches = effect.switches();
+        switches = target.kind() == Effect.Kind.SWITCH;
+        tests = target.kind() == Effect.Kind.TEST;
         keptStops = new long[timing.levelAt.length];
-        int[] levels = new int[effect.sources().length];
+        int[] levels = new int[target.sources().length];
         for (int clock = 0; clock < levels.length; clock++) {
-            int source = effect.sources()[clock];
+            int source = target.sources()[clock];
             levels[clock] = source == RESET ? -1 : timing.positionOf[source];
             if (levels[clock] >= 0) {
-                keptStops[levels[clock]] = Math.max(keptStops[levels[clock]], effect.stops()[clock]);
+                keptStops[levels[clock]] = Math.max(keptStops[levels[clock]], target.stops()[clock]);
             }
         }
         int[] renumbered = new int[keptStops.length];
@@ -63,7 +65,8 @@ final class Action {
             renumbered[position] = keptStops[position] > 0 ? ++kept : ZERO;
         }
         Arrays.setAll(levels, clock -> levels[clock] < 0 ? ZERO : renumbered[levels[clock]]);
-        result = layouts.of(effect.stops(), levels);
+        int result = layouts.of(target.stops(), levels).id;
+        normalisation = layouts.join(result, result);
         Projection below = Projection.IDENTITY;
         for (int position = keptStops.length - 1; position >= 0 && guard != null; position--) {
             long stop = keptStops[position];

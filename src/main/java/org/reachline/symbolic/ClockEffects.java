@@ -1,26 +1,26 @@
 package org.reachline.symbolic;
 
-import static java.util.Objects.requireNonNull;
 import static org.reachline.clocks.Sets.INFINITY;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.reachline.clocks.Box;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
+import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
-import org.reachline.semantics.ClockGuard;
 import org.reachline.semantics.Net;
-import org.reachline.semantics.StepRelation;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
 /**
- * Finds the {@link Timing} of the loaded marking and the {@link Action}s of its moves. One thread uses it at a time.
+ * Finds the {@link Timing} of a layout and a shape, and the {@link Action}s of effects under it. One thread uses it at a time.
  *
- * <p>Each is found by a key that speaks of levels and bounds, not of places, so millions of markings share a few. It is
- * built from that key alone. Bounds stand in keys as unsigned ints.
+ * <p>Each is found by a key that speaks of levels and bounds, not of places, so many shapes share one. It is built from
+ * that key alone. Bounds stand in keys as unsigned ints.
  */
 final class ClockEffects {
     private static final int WINDOW_WORDS = 3;
@@ -30,127 +30,149 @@ final class ClockEffects {
     private static final int EAGER = 0;
     private static final int LINGERS = 1;
     private static final int NEVER_DUE = 2;
-    private static final int STEP = 0;
-    private static final int GUARD = 1;
-    private static final int SWITCH = 2;
+    private static final int BYTES_PER_SITUATION = 200;
+    private static final int BYTES_PER_ACTION = 16;
 
     private final ClockSets sets;
     private final Layouts layouts;
-    private final MarkingKeys keys;
-    private final Marking marking;
+    private final MarkingCodec codec;
+    private final Effects effects;
+    private final MemoryAccount memory;
     private final Instances<Timing> timings;
     private final Instances<Action> actions;
-    private int[] guardsBySize = {};
+    private final Long2ObjectOpenHashMap<Situation> situations = new Long2ObjectOpenHashMap<>();
 
-    /** A clock of a move's target. See {@link Action.Effect}. */
+    /** What is known for one layout and one shape, with the actions by their effects. */
+    private record Situation(Timing timing, Int2ObjectMap<Action> actions) {}
+
+    /** A clock of a move's target. See {@link Action.Target}. */
     private record Clock(long stop, int source) {}
 
-    ClockEffects(ClockSets sets, Layouts layouts, MarkingKeys keys, Marking marking, MemoryAccount memory) {
+    ClockEffects(ClockSets sets, Layouts layouts, MarkingCodec codec, Effects effects, MemoryAccount memory) {
         this.sets = sets;
         this.layouts = layouts;
-        this.keys = keys;
-        this.marking = marking;
+        this.codec = codec;
+        this.effects = effects;
+        this.memory = memory;
         timings = new Instances<>(memory);
         actions = new Instances<>(memory);
     }
 
-    Timing timing(int id) {
-        return timings.get(id);
+    Timing timing(int layout, Shape shape) {
+        return situation(layout, shape).timing();
     }
 
-    Action action(int id) {
-        return actions.get(id);
+    Action action(int layout, Shape shape, int effect) {
+        Situation situation = situation(layout, shape);
+        Action known = situation.actions().get(effect);
+        if (known == null) {
+            memory.take(BYTES_PER_ACTION);
+            Effect wanted = effects.get(effect);
+            known = wanted.kind() == Effect.Kind.SWITCH
+                    ? ofSwitch(situation.timing(), shape, codec.nets().switchAt(wanted.switchIndex()))
+                    : ofStep(situation.timing(), shape, wanted);
+            situation.actions().put(effect, known);
+        }
+        return known;
+    }
+
+    private Situation situation(int layout, Shape shape) {
+        long key = (long) layout << Integer.SIZE | shape.id;
+        Situation known = situations.get(key);
+        if (known == null) {
+            memory.take(BYTES_PER_SITUATION);
+            Timing timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
+            known = new Situation(timing, new Int2ObjectOpenHashMap<>(4));
+            situations.put(key, known);
+        }
+        return known;
     }
 
     /** Returns the timing under which no time passes. */
-    Timing instant(Layout layout) {
+    private Timing instant(Layout layout) {
         timings.beginKey();
         timings.write(layout.id);
         timings.write(INSTANT);
         return internTiming(layout);
     }
 
-    Timing waiting(Layout layout, StepRelation steps, boolean everyMoment) {
-        Net net = keys.nets().get(marking.configuration);
+    private Timing waiting(Layout layout, Shape shape) {
+        Net net = codec.nets().get(shape.configuration);
         timings.beginKey();
         timings.write(layout.id);
-        timings.write(everyMoment ? EVERY_MOMENT : WAITING);
-        for (int index = 0; index < steps.starterCount(); index++) {
-            Take[] takes = net.timedTakes(steps.starter(index));
-            timings.write(
-                    net.anytime(steps.starter(index))
-                            ? NEVER_DUE
-                            : net.lingers(steps.starter(index)) ? LINGERS : EAGER);
+        timings.write(shape.everyMoment ? EVERY_MOMENT : WAITING);
+        for (int starter : shape.starters) {
+            Take[] takes = net.timedTakes(starter);
+            timings.write(net.anytime(starter) ? NEVER_DUE : net.lingers(starter) ? LINGERS : EAGER);
             timings.write(takes.length);
             for (Take take : takes) {
-                addWindow(timings, layout, take.place(), take.earliest(), take.latest());
+                addWindow(timings, layout.levels[clocksBefore(shape, take.place())], take.earliest(), take.latest());
             }
         }
         return internTiming(layout);
     }
 
-    /**
-     * The key names only the clocks that the step ends or starts, so its length does not grow with the plant. {@code known}
-     * is as for {@link #ofGuard}.
-     */
-    Action ofStep(Timing timing, ClockGuard guard, int known, Label.Step step) {
-        beginAction(timing, STEP, guard, known);
-        for (int index = 0; index < step.timedPlaces().length; index++) {
-            int place = step.timedPlaces()[index];
-            int tokens = marking.tokens[place];
-            actions.write(marking.clocksBefore(step.positions()[index]) << 1 | (tokens > 0 ? 1 : 0));
-            actions.write(tokens + step.changes()[index] > 0 ? (int) step.stops()[index] : 0);
+    /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
+    private Action ofStep(Timing timing, Shape shape, Effect effect) {
+        beginAction(timing, effect.kind(), effect.guard().length);
+        for (Effect.Window window : effect.guard()) {
+            int level = timing.layout.levels[clocksBefore(shape, window.place())];
+            addWindow(actions, level, window.interval().low(), window.interval().high());
+        }
+        for (Effect.Reset reset : effect.resets()) {
+            actions.write(clocksBefore(shape, reset.place()) << 1 | (shape.isMarked(reset.place()) ? 1 : 0));
+            actions.write(
+                    reset.marked() ? (int) codec.nets().get(shape.configuration).stop(reset.place()) : 0);
         }
         return internAction(timing);
     }
 
-    /**
-     * Returns the action that keeps nothing of the moments in a guard but whether there are any. The guard begins with the
-     * last one of the size {@code known} that was passed here, unless that is 0.
-     */
-    Action ofGuard(Timing timing, ClockGuard guard, int known) {
-        beginAction(timing, GUARD, guard, known);
-        Action test = internAction(timing);
-        guardsBySize = IntArrays.grow(guardsBySize, guard.size() + 1);
-        guardsBySize[guard.size()] = test.id;
-        return test;
-    }
-
-    Action ofSwitch(Timing timing, Label.Reconfiguration change) {
-        Net target = keys.nets().get(change.target());
-        beginAction(timing, SWITCH, null, 0);
-        for (int place : keys.order().places(change.target())) {
-            int source = change.sources()[place];
-            if (target.stop(place) > 0 && (source < 0 ? change.declared()[place] : marking.tokens[source]) > 0) {
-                int clockSource = change.clockSources()[place];
-                addClock(
-                        target.stop(place),
-                        clockSource < 0 ? Action.RESET : timing.layout.levels[marking.clockOf[clockSource]]);
+    /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
+    private Action ofSwitch(Timing own, Shape shape, Switch change) {
+        Net source = codec.nets().get(change.source());
+        Net target = codec.nets().get(change.target());
+        Switch.KeptPlace[] kept = new Switch.KeptPlace[target.placeCount()];
+        change.kept().forEach(place -> kept[place.target()] = place);
+        List<Clock> clocks = new ArrayList<>();
+        for (int place : codec.order().places(change.target())) {
+            Switch.KeptPlace from = kept[place];
+            boolean marked = from == null
+                    ? target.configuration().places().get(place).tokens() > 0
+                    : shape.isMarked(from.source());
+            if (marked && target.stop(place) > 0) {
+                boolean runsOn = from != null && from.keepsClock() && source.stop(from.source()) > 0;
+                int level = runsOn ? own.layout.levels[clocksBefore(shape, from.source())] : Action.RESET;
+                clocks.add(new Clock(target.stop(place), level));
             }
         }
+        Timing timing = clocks.stream().anyMatch(clock -> clock.source() != Action.RESET) ? own : instant(own.layout);
+        beginAction(timing, Effect.Kind.SWITCH, 0);
+        for (Clock clock : clocks) {
+            actions.write((int) clock.stop());
+            actions.write(clock.source());
+        }
         return internAction(timing);
     }
 
-    /** The key names the first {@code known} windows by the action of their guard, and lists the others. */
-    private void beginAction(Timing timing, int kind, @Nullable ClockGuard guard, int known) {
+    private void beginAction(Timing timing, Effect.Kind kind, int windows) {
         actions.beginKey();
-        actions.write(known == 0 ? timing.id : -guardsBySize[known]);
-        actions.write(kind);
-        actions.write(guard == null ? 0 : guard.size() - known);
-        for (int index = known; guard != null && index < guard.size(); index++) {
-            addWindow(actions, timing.layout, guard.place(index), guard.low(index), guard.high(index));
-        }
+        actions.write(timing.id);
+        actions.write(kind.ordinal());
+        actions.write(windows);
     }
 
-    private void addWindow(Instances<?> key, Layout layout, int place, long low, long high) {
-        key.write(layout.levels[marking.clockOf[place]]);
+    /** Returns how many of a shape's clocks stand before that of a timed place. */
+    private int clocksBefore(Shape shape, int place) {
+        int[] positions = codec.order().positions(shape.configuration);
+        int index = IntArrays.binarySearch(
+                shape.clocks, place, (one, other) -> Integer.compare(positions[one], positions[other]));
+        return index >= 0 ? index : ~index;
+    }
+
+    private static void addWindow(Instances<?> key, int level, long low, long high) {
+        key.write(level);
         key.write((int) low);
         key.write((int) Math.min(high, INFINITY));
-    }
-
-    private void addClock(long stop, int source) {
-        actions.write((int) stop);
-        actions.write(source);
     }
 
     private Timing internTiming(Layout layout) {
@@ -175,15 +197,17 @@ final class ClockEffects {
 
     private Action newAction(Timing timing) {
         List<Timing.Window> guard = windowsAt(actions, 2);
-        int kind = actions.keyWord(1);
+        Effect.Kind kind = Effect.Kind.values()[actions.keyWord(1)];
         int start = 3 + WINDOW_WORDS * guard.size();
-        List<Clock> clocks = kind == STEP ? editedClocks(timing.layout, start) : listedClocks(start);
-        Action.Effect effect = new Action.Effect(
-                clocks.stream().mapToLong(Clock::stop).toArray(),
-                clocks.stream().mapToInt(Clock::source).toArray(),
-                kind == SWITCH);
-        Box within = actions.keyWord(0) < 0 ? requireNonNull(action(-actions.keyWord(0)).guard) : timing.everything();
-        return new Action(actions.nextId(), sets, layouts, timing, timing.narrow(within, guard), effect);
+        List<Clock> clocks = kind == Effect.Kind.STEP ? editedClocks(timing.layout, start) : listedClocks(start);
+        long[] stops = new long[clocks.size()];
+        int[] sources = new int[stops.length];
+        for (int clock = 0; clock < stops.length; clock++) {
+            stops[clock] = clocks.get(clock).stop();
+            sources[clock] = clocks.get(clock).source();
+        }
+        Action.Target target = new Action.Target(stops, sources, kind);
+        return new Action(sets, layouts, timing, timing.narrow(timing.everything(), guard), target);
     }
 
     /** Each edit is the index of a clock and whether that one ends, and then the stop of one that starts there, or 0. */

@@ -19,7 +19,7 @@ final class Instances<T> {
     private final List<T> instances = new ArrayList<>();
     private int[] key = new int[64];
     private int keyLength;
-    private int missing;
+    private int record;
 
     Instances(MemoryAccount memory) {
         this.memory = memory;
@@ -52,9 +52,20 @@ final class Instances<T> {
     /** Returns the object for the key. If there is none, the next call that changes anything is {@link #add}. */
     @Nullable
     T find() {
-        missing = ids.intern(key, 0, keyLength, RecordTable.hash(key, 0, keyLength));
-        int id = ids.get(missing, 0);
+        return find(key, 0, keyLength);
+    }
+
+    /** Does the same for a key that is a part of an array. */
+    @Nullable
+    T find(int[] words, int from, int length) {
+        record = ids.intern(words, from, length);
+        int id = ids.get(record, 0);
         return id == 0 ? null : get(id);
+    }
+
+    /** Returns the number of the object that was last found or added. */
+    int lastId() {
+        return ids.get(record, 0);
     }
 
     int nextId() {
@@ -64,7 +75,7 @@ final class Instances<T> {
     /** Adds the object for the key that was just not found. */
     T add(T instance) {
         memory.take(BYTES_EACH);
-        ids.set(missing, 0, nextId());
+        ids.set(record, 0, nextId());
         instances.add(instance);
         return instance;
     }

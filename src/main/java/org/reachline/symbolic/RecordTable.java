@@ -1,10 +1,7 @@
 package org.reachline.symbolic;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.reachline.clocks.HashSlots;
-import org.reachline.clocks.Prefetch;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -20,12 +17,9 @@ public final class RecordTable {
     private static final int PAGE_BITS = 14;
     private static final int PAGE_INTS = 1 << PAGE_BITS;
     private static final int FIRST_PAGE_INTS = 1 << 8;
-    private static final int INTS_PER_CACHE_LINE = 16;
 
     private final MemoryAccount memory;
     private final int fields;
-    private final Prefetch prefetch = new Prefetch();
-    private int[] candidates = {};
 
     /** A page ends with a length of -1. A record longer than a page has one to itself. */
     private int[][] pages = new int[4][];
@@ -54,27 +48,18 @@ public final class RecordTable {
         pages[id >>> PAGE_BITS][(id & PAGE_INTS - 1) + field] = value;
     }
 
-    public int keyLength(int id) {
+    private int keyLength(int id) {
         return get(id, fields);
     }
 
-    public int keyWord(int id, int index) {
-        return get(id, fields + 1 + index);
+    public int[] key(int id) {
+        int start = (id & PAGE_INTS - 1) + fields + 1;
+        return Arrays.copyOfRange(pages[id >>> PAGE_BITS], start, start + keyLength(id));
     }
 
-    /** Replaces the contents of a list by a record's key. */
-    public void readKey(int id, IntArrayList key) {
-        key.clear();
-        key.addElements(0, pages[id >>> PAGE_BITS], (id & PAGE_INTS - 1) + fields + 1, keyLength(id));
-    }
-
-    /** Returns the id of the record with a key, which is added if there is none. */
-    public int intern(IntArrayList key) {
-        return intern(key.elements(), 0, key.size(), hash(key.elements(), 0, key.size()));
-    }
-
-    /** The key is a part of an array, and has this {@link #hash}. */
-    int intern(int[] words, int from, int length, int hash) {
+    /** Returns the id of the record whose key is a part of an array. It is added if there is none. */
+    public int intern(int[] words, int from, int length) {
+        int hash = hash(words, from, length);
         int mask = slots.length - 1;
         int slot = hash & mask;
         for (long content; (content = slots[slot]) != 0; slot = slot + 1 & mask) {
@@ -90,29 +75,8 @@ public final class RecordTable {
         return id;
     }
 
-    /** Fetches what a search for keys with these hashes will read. See {@link Prefetch}. */
-    void prefetchKeys(int[] hashes, int count) {
-        prefetch.use(HashSlots.readHomes(slots, hashes, count));
-        candidates = IntArrays.grow(candidates, count);
-        for (int index = 0; index < count; index++) {
-            candidates[index] = HashSlots.firstValue(slots, hashes[index]);
-        }
-        prefetch(candidates, count);
-    }
-
-    /** Fetches the beginnings of some records, which are all of most. An id may be {@link #NONE}. */
-    void prefetch(int[] ids, int count) {
-        int read = 0;
-        for (int index = 0; index < count; index++) {
-            int[] page = pages[ids[index] >>> PAGE_BITS];
-            int start = ids[index] & PAGE_INTS - 1;
-            read += page[start] + page[Math.min(page.length - 1, start + INTS_PER_CACHE_LINE)];
-        }
-        prefetch.use(read);
-    }
-
     /** Takes two words at a time, since each multiplication waits for the one before. */
-    static int hash(int[] words, int from, int length) {
+    private static int hash(int[] words, int from, int length) {
         long hash = length % 2 == 0 ? length : (long) words[from] << Integer.SIZE | length;
         for (int index = from + length % 2; index < from + length; index += 2) {
             long pair = ((long) words[index] << Integer.SIZE) + words[index + 1];

@@ -1,200 +1,212 @@
 package org.reachline.symbolic;
 
 import static org.reachline.clocks.Sets.EMPTY;
-import static org.reachline.clocks.Sets.UNIT;
-import static org.reachline.symbolic.MoveCompiler.EXITS;
-import static org.reachline.symbolic.MoveCompiler.FIRST_MOVE;
-import static org.reachline.symbolic.MoveCompiler.OPEN_SWITCHES;
-import static org.reachline.symbolic.MoveCompiler.TIMING;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.Box;
 import org.reachline.clocks.ClockSets;
+import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
 import org.reachline.semantics.Net;
-import org.reachline.task.Goal;
+import org.reachline.symbolic.marking.Field;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
 /**
- * A task's edges, from and to sets of states that share a marking. Such a set is a marking's key, a {@link Layout} and a
- * set of {@link #sets()}. One thread uses it at a time.
- *
- * <p>A marking is first {@link #compile compiled} into a list of moves, which the caller may keep for as long as the
- * marking's layout stays the same, if the moves are {@link #reusable}.
+ * A task's edges, from and to sets of states that share a marking. Such a set is a packed marking and one of the {@link
+ * #sets()}. Nothing is kept for a marking. One thread uses it at a time.
  */
 public final class SetGraph {
-    private final MarkingKeys keys;
-    private final ClockSets sets;
-    private final Layouts layouts;
-    private final Marking marking;
-    private final ClockEffects effects;
-    private final MoveCompiler compiler;
-    private final IntArrayList target = new IntArrayList();
+    /** The tables of steps start afresh at this size, or sooner if memory is short. */
+    private static final long MOST_TABLE_BYTES = 64 << 20;
 
-    /** Receives states that share a marking. The key is reused afterwards, and the set is not empty. */
+    private static final long FEW_TABLE_BYTES = 1 << 20;
+
+    /** Keeps the markings that are worked on together within the processor's cache. */
+    private static final int WORDS_AT_ONCE = 1 << 13;
+
+    private final MarkingCodec codec;
+    private final MemoryAccount memory;
+    private final Effects effects;
+    private final LabelledSets sets;
+    private final Instances<Shape> shapes;
+    private final DecisionTrees trees;
+    private final @Nullable MoveFinder[] finders;
+    private final boolean hasCounters;
+    private final int[] members = new int[StateSets.CAPACITY];
+    private final int[] others = new int[StateSets.CAPACITY];
+
+    /** Receives states that share a marking. The set is not empty. */
     @FunctionalInterface
     public interface Sink {
-        void accept(IntArrayList key, Layout layout, int set);
+        void accept(int[] marking, int set);
     }
 
-    public SetGraph(MarkingKeys keys, MemoryAccount memory) {
-        this.keys = keys;
-        sets = new ClockSets(memory);
-        layouts = new Layouts(sets, memory);
-        marking = new Marking(keys);
-        effects = new ClockEffects(sets, layouts, keys, marking, memory);
-        compiler = new MoveCompiler(sets, keys, marking, effects, memory);
+    /** Receives the number of edges of a {@link Moves#steps step} or switch that leave a configuration. */
+    @FunctionalInterface
+    public interface EdgeCounts {
+        void add(int configuration, int step, long edges);
     }
 
-    public MarkingKeys keys() {
-        return keys;
+    public SetGraph(MarkingCodec codec, MemoryAccount memory) {
+        this.codec = codec;
+        this.memory = memory;
+        effects = new Effects(memory);
+        sets = new LabelledSets(codec, effects, memory);
+        shapes = new Instances<>(memory);
+        trees = new DecisionTrees(memory);
+        finders = new MoveFinder[codec.nets().size()];
+        hasCounters = codec.hasCounters();
     }
 
-    public ClockSets sets() {
+    public MarkingCodec codec() {
+        return codec;
+    }
+
+    public LabelledSets sets() {
         return sets;
     }
 
-    public Layouts layouts() {
-        return layouts;
+    /** Returns room for at most this many sources. */
+    public StateSets newSources(int most) {
+        return new StateSets(codec.words(), Math.clamp(WORDS_AT_ONCE / codec.words(), 1, most));
+    }
+
+    public Moves newMoves() {
+        return new Moves(codec.words(), memory);
     }
 
     /** Gives a configuration's declared state. */
     public void entry(int configuration, Sink sink) {
-        keys.pack(configuration, keys.nets().declared(configuration).marking(), target);
-        marking.load(target);
-        long[] stops = new long[marking.clockCount];
-        for (int clock = 0; clock < stops.length; clock++) {
-            stops[clock] = keys.nets().get(configuration).stop(marking.marked[clock]);
+        State declared = codec.nets().declared(configuration);
+        long[] stops = Arrays.stream(clockPlaces(declared))
+                .mapToLong(codec.nets().get(configuration)::stop)
+                .toArray();
+        sink.accept(codec.pack(configuration, declared.marking()), sets.zeros(stops));
+    }
+
+    /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
+    public void findMoves(StateSets from, Moves moves) {
+        if (trees.bytes() > FEW_TABLE_BYTES && trees.bytes() > Math.min(MOST_TABLE_BYTES, memory.roomBytes() / 4)) {
+            trees.clear();
+            Arrays.fill(finders, null);
         }
-        sink.accept(target, layouts.of(stops, new int[stops.length]), UNIT);
-    }
-
-    /** Whether a marking's moves are the same for every set. */
-    public boolean reusable() {
-        return !keys.nets().get(0).concurrent();
-    }
-
-    /** Replaces the contents of {@code moves}, and tells of each goal that the marking meets whatever its clocks. */
-    public void compile(IntArrayList key, Layout layout, int set, IntArrayList moves, Consumer<Goal> met) {
-        marking.load(key);
-        compiler.findGoals(met);
-        compiler.compile(layout, set, moves);
-    }
-
-    /** Gives the successors of a set inside the task. */
-    public void expand(IntArrayList key, IntArrayList moves, int set, Sink sink) {
-        if (moves.size() == FIRST_MOVE) {
-            return;
+        moves.size = 0;
+        int left = from.size;
+        for (int index = 0; index < left; index++) {
+            others[index] = index;
         }
-        int moments = timing(moves).moments(set);
-        for (int index = FIRST_MOVE; index < moves.size(); index += 2) {
-            Action action = effects.action(moves.getInt(index));
-            int successors = sets.project(action.waits ? moments : set, action.projection);
-            if (successors != EMPTY) {
-                target.clear();
-                target.addElements(0, key.elements(), 0, key.size());
-                compiler.label(moves.getInt(index + 1)).apply(keys, target);
-                sink.accept(target, action.result, successors);
+        while (left > 0) {
+            int configuration = codec.configurationOf(from.markings, others[0] * from.words);
+            int count = 0;
+            int all = left;
+            left = 0;
+            for (int index = 0; index < all; index++) {
+                int source = others[index];
+                int same = codec.configurationOf(from.markings, source * from.words) == configuration ? 1 : 0;
+                members[count] = source;
+                others[left] = source;
+                count += same;
+                left += 1 - same;
             }
+            finderOf(configuration).find(from, members, count, moves);
         }
-    }
-
-    /** Gives, for each open switch inside the task, where it leads from a set in which no time passes. */
-    void switchAtOnce(IntArrayList key, IntArrayList moves, int set, Sink sink) {
-        for (int index = FIRST_MOVE; index < moves.size(); index += 2) {
-            if (compiler.label(moves.getInt(index + 1)) instanceof Label.Reconfiguration change) {
-                Action action = effects.action(moves.getInt(index));
-                IntArrayList successor = key.clone();
-                change.apply(keys, successor);
-                sink.accept(successor, action.result, sets.project(set, action.projection));
-            }
-        }
-    }
-
-    /** Whether a set has a state at rest that is no deadlock. */
-    boolean anyRestingWithEdge(IntArrayList moves, int set) {
-        Timing timing = timing(moves);
-        return moves.getInt(OPEN_SWITCHES) > 0
-                ? timing.countAtRest(set) > 0
-                : timing.hasAnytime() && timing.countAtRest(set) > timing.countStuck(set);
-    }
-
-    private Timing timing(IntArrayList moves) {
-        return effects.timing(moves.getInt(TIMING));
-    }
-
-    /** Whether a switch inside the task is open. */
-    public boolean switchesInside(IntArrayList moves) {
-        return moves.getInt(OPEN_SWITCHES) > moves.getInt(EXITS);
-    }
-
-    /** Whether a set has a state in which time passes, and from which no wait leads to a step. */
-    public boolean anyStuck(IntArrayList moves, int set) {
-        return timing(moves).countStuck(set) > 0;
-    }
-
-    /** Whether a set has a state in which time passes and nothing ever falls due. */
-    public boolean anyAtRest(IntArrayList moves, int set) {
-        return timing(moves).countAtRest(set) > 0;
-    }
-
-    /** Whether a set has a state that only switches leave, none of which is urgent. */
-    public boolean anyOnlySwitching(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) > 0 && anyStuck(moves, set);
-    }
-
-    /** Whether a set has a state that no edge leaves. */
-    public boolean anyDeadlock(IntArrayList moves, int set) {
-        return moves.getInt(OPEN_SWITCHES) == 0 && anyStuck(moves, set);
     }
 
     /**
-     * Counts the edges that leave a set, and tells of each transition that is in one of them.
+     * Finds where the moves of some sources lead, and drops those that no state can take.
      *
-     * @throws ArithmeticException if they overflow a long
+     * @throws OutgrownException if a target does not fit the codec
      */
-    public long countEdges(IntArrayList moves, int set, IntConsumer fired) {
-        long total = Math.multiplyExact(sets.size(set), moves.getInt(EXITS));
-        for (int index = FIRST_MOVE; index < moves.size(); index += 2) {
-            long edges = effects.action(moves.getInt(index)).edges(sets, set);
-            total = Math.addExact(total, edges);
-            if (edges > 0 && compiler.label(moves.getInt(index + 1)) instanceof Label.Step step) {
-                for (int transition : step.transitions()) {
-                    fired.accept(transition);
-                }
+    public void findImages(StateSets from, Moves moves) {
+        sets.findImages(from, moves);
+        for (int move = 0; hasCounters && move < moves.size; move++) {
+            int source = moves.sources[move];
+            Field full = codec.overflowing(moves.targets, move * from.words);
+            if (full != null) {
+                throw full.mask == Integer.MAX_VALUE
+                        ? codec.nets().get(from.configuration(source)).overflow(full.places[0])
+                        : new OutgrownException(pick(from, source, from.sets[source], _ -> true));
             }
         }
-        return total;
     }
 
-    /** Returns a state of a set that has some property. {@code anyHas} tells whether a subset has such a state. */
-    public State pick(IntArrayList key, Layout layout, int set, IntPredicate anyHas) {
-        long[] clocks = layout.clocksOf(sets.pick(set, anyHas));
-        State state = keys.unpack(key);
-        marking.load(key);
+    /** Counts the edges of the moves of some sources, whose sets are interned. Switches out of the task are no moves. */
+    public void countEdges(StateSets from, Moves moves, EdgeCounts counts) {
+        sets.countEdges(from, moves, counts);
+    }
+
+    /** Callers do not change the array. */
+    public int[] transitionsOf(int step) {
+        return effects.transitionsOf(step);
+    }
+
+    /** Whether some states of a source have one in which time passes, and from which no wait leads to a step. */
+    public boolean anyStuck(StateSets from, int source, int subset) {
+        return sets.countStuck(subset, from.shapes[source]) > 0;
+    }
+
+    /** Whether they have one in which time passes and nothing ever falls due. */
+    public boolean anyAtRest(StateSets from, int source, int subset) {
+        return sets.countAtRest(subset, from.shapes[source]) > 0;
+    }
+
+    /** Whether they have one that only switches leave, none of which is urgent. */
+    public boolean anyOnlySwitching(StateSets from, int source, int subset) {
+        return from.openSwitches[source] > 0 && anyStuck(from, source, subset);
+    }
+
+    /** Whether they have one that no edge leaves. */
+    public boolean anyDeadlock(StateSets from, int source, int subset) {
+        return from.openSwitches[source] == 0 && anyStuck(from, source, subset);
+    }
+
+    /** Whether they have one at rest that is no deadlock. */
+    boolean anyRestingWithEdge(StateSets from, int source, int subset) {
+        Shape shape = from.shapes[source];
+        return from.openSwitches[source] > 0
+                ? anyAtRest(from, source, subset)
+                : shape.hasAnytime && sets.countAtRest(subset, shape) > sets.countStuck(subset, shape);
+    }
+
+    /** Returns one of some states of a source that has a property. {@code anyHas} tells whether a subset has such a state. */
+    public State pick(StateSets from, int source, int set, IntPredicate anyHas) {
+        long[] member = sets.diagrams().pick(set, anyHas);
+        long[] clocks = sets.layoutOf(set).clocksOf(Arrays.copyOfRange(member, 1, member.length));
+        State state = codec.unpack(from.markings, source * from.words);
+        int[] places = clockPlaces(state);
         for (int clock = 0; clock < clocks.length; clock++) {
-            state.clocks()[marking.marked[clock]] = clocks[clock];
+            state.clocks()[places[clock]] = clocks[clock];
         }
         return state;
     }
 
-    /** Whether a set of states with a state's marking has that state. */
-    public boolean contains(Layout layout, int set, State state) {
-        return only(layout, set, state) != EMPTY;
-    }
-
     /** Returns the part of a set with a state's marking that is that state. */
-    int only(Layout layout, int set, State state) {
-        Net net = keys.nets().get(state.configuration());
-        long[] clocks = Arrays.stream(keys.order().places(state.configuration()))
-                .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)
+    public int only(int set, State state) {
+        long[] clocks = Arrays.stream(clockPlaces(state))
                 .mapToLong(place -> state.clocks()[place])
                 .toArray();
-        Box box = layout.boxOf(clocks);
-        return box == null ? EMPTY : sets.restrict(set, box);
+        ClockSets diagrams = sets.diagrams();
+        Box box = sets.layoutOf(set).boxOf(clocks);
+        int member = box == null ? EMPTY : diagrams.restrict(diagrams.unlabel(set), box);
+        return diagrams.label(member, diagrams.labelOf(set));
+    }
+
+    private int[] clockPlaces(State state) {
+        Net net = codec.nets().get(state.configuration());
+        return Arrays.stream(codec.order().places(state.configuration()))
+                .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)
+                .toArray();
+    }
+
+    private MoveFinder finderOf(int configuration) {
+        MoveFinder finder = finders[configuration];
+        if (finder == null) {
+            finder = new MoveFinder(codec, configuration, shapes, trees, effects, sets);
+            finders[configuration] = finder;
+        }
+        return finder;
     }
 }

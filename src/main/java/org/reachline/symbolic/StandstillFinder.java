@@ -16,6 +16,7 @@ import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.semantics.Nets;
+import org.reachline.symbolic.marking.MarkingCodec;
 
 /**
  * Looks for standstills in sets of reachable states. If it is shown all of a task's sets, it finds one just if there is
@@ -26,37 +27,41 @@ public final class StandstillFinder {
     private static final int MOST_STATES_OF_A_SET = 200_000;
 
     private final SetGraph graph;
+    private final MarkingCodec codec;
     private final Nets nets;
     private final StandstillSearch search;
+    private final StateSets next;
+    private final Moves moves;
 
-    private record States(IntArrayList key, Layout layout, int set) {}
+    private record States(IntArrayList marking, int set) {}
 
     public StandstillFinder(SetGraph graph) {
         this.graph = graph;
-        nets = graph.keys().nets();
+        codec = graph.codec();
+        nets = codec.nets();
         search = new StandstillSearch(nets.task().model());
+        next = graph.newSources(1);
+        moves = graph.newMoves();
     }
 
-    /** Returns a state of a set, whose marking has these moves, that is a standstill. */
-    public Optional<State> find(IntArrayList key, Layout layout, IntArrayList moves, int set) {
-        States states = new States(key, layout, set);
-        if (isUrgent(key)) {
-            return isDecidedElsewhere(states) ? Optional.empty() : firstStandstill(states, _ -> true);
+    /** Returns a state of a source, whose moves have been found, that is a standstill. */
+    public Optional<State> find(StateSets from, int source) {
+        if (isUrgent(from, source)) {
+            return isDecidedElsewhere(statesAt(from.markings, source, from.sets[source]))
+                    ? Optional.empty()
+                    : firstStandstill(from, source, _ -> true);
         }
-        IntPredicate anyResting = subset -> graph.anyRestingWithEdge(moves, subset);
-        return !anyResting.test(set) || search.canMove(afterAllStops(key))
+        return !graph.anyRestingWithEdge(from, source, from.sets[source]) || search.canMove(afterAllStops(from, source))
                 ? Optional.empty()
-                : firstStandstill(states, anyResting);
+                : firstStandstill(from, source, subset -> graph.anyRestingWithEdge(from, source, subset));
     }
 
     /** Every state at rest with this marking can wait until this moment, and so can do whatever is possible then. */
-    private State afterAllStops(IntArrayList key) {
-        State state = graph.keys().unpack(key);
-        Arrays.setAll(
-                state.clocks(),
-                place -> state.marking()[place] == 0
-                        ? 0
-                        : nets.get(state.configuration()).stop(place));
+    private State afterAllStops(StateSets from, int source) {
+        State state = codec.unpack(from.markings, source * from.words);
+        for (int place : from.shapes[source].clocks) {
+            state.clocks()[place] = nets.get(state.configuration()).stop(place);
+        }
         return state;
     }
 
@@ -65,51 +70,60 @@ public final class StandstillFinder {
      * deadlocks. Those are standstills too, if one of the urgent states is.
      */
     private boolean isDecidedElsewhere(States urgent) {
-        Set<IntArrayList> seen = new HashSet<>(List.of(urgent.key()));
+        Set<IntArrayList> seen = new HashSet<>(List.of(urgent.marking()));
         Queue<States> pending = new ArrayDeque<>(List.of(urgent));
-        IntArrayList moves = new IntArrayList();
         while (!pending.isEmpty()) {
-            States next = pending.remove();
-            graph.compile(next.key(), next.layout(), next.set(), moves, _ -> {});
-            boolean passing = isUrgent(next.key());
-            if (passing ? hasExitToMovement(next.key()) : !graph.anyDeadlock(moves, next.set())) {
+            States states = pending.remove();
+            next.size = 0;
+            next.add(states.marking().elements(), 0, states.set());
+            graph.findMoves(next, moves);
+            boolean passing = isUrgent(next, 0);
+            if (passing ? hasExitToMovement() : !graph.anyDeadlock(next, 0, states.set())) {
                 return true;
             }
             if (passing) {
-                graph.switchAtOnce(next.key(), moves, next.set(), (key, layout, set) -> {
-                    if (seen.add(key)) {
-                        pending.add(new States(key, layout, set));
+                graph.sets().findImages(next, moves);
+                for (int move = 0; move < moves.size; move++) {
+                    States target = statesAt(moves.targets, move, moves.images[move]);
+                    if (moves.steps[move] == Moves.SWITCH && seen.add(target.marking())) {
+                        pending.add(target);
                     }
-                });
+                }
             }
         }
         return false;
     }
 
-    private Optional<State> firstStandstill(States states, IntPredicate anyCandidate) {
-        int rest = states.set();
+    private States statesAt(int[] markings, int index, int set) {
+        int words = codec.words();
+        return new States(IntArrayList.wrap(Arrays.copyOfRange(markings, index * words, (index + 1) * words)), set);
+    }
+
+    private Optional<State> firstStandstill(StateSets from, int source, IntPredicate anyCandidate) {
+        int rest = from.sets[source];
         for (int tried = 0; rest != EMPTY && anyCandidate.test(rest); tried++) {
             if (tried == MOST_STATES_OF_A_SET) {
                 throw StandstillSearch.undecided();
             }
-            State state = graph.pick(states.key(), states.layout(), rest, anyCandidate);
+            State state = graph.pick(from, source, rest, anyCandidate);
             if (search.isStandstill(state)) {
                 return Optional.of(state);
             }
-            rest = ClockSets.newOf(graph.sets().addNew(graph.only(states.layout(), rest, state), rest));
+            rest = ClockSets.newOf(graph.sets().diagrams().addNew(graph.only(rest, state), rest));
         }
         return Optional.empty();
     }
 
-    private boolean isUrgent(IntArrayList key) {
-        int configuration = key.getInt(0);
-        return nets.hasUrgentSwitch(configuration)
-                && nets.isUrgent(configuration, graph.keys().unpack(key).marking());
+    private boolean isUrgent(StateSets from, int source) {
+        int configuration = from.configuration(source);
+        return from.openSwitches[source] > 0
+                && nets.hasUrgentSwitch(configuration)
+                && nets.isUrgent(configuration, codec.unpackTokens(from.markings, source * from.words));
     }
 
-    private boolean hasExitToMovement(IntArrayList key) {
-        int[] marking = graph.keys().unpack(key).marking();
-        return nets.switchesFrom(key.getInt(0)).stream()
+    private boolean hasExitToMovement() {
+        int[] marking = codec.unpackTokens(next.markings, 0);
+        return nets.switchesFrom(next.configuration(0)).stream()
                 .map(nets::switchAt)
                 .filter(Switch::leadsToMovement)
                 .anyMatch(exit -> exit.guard().holds(marking));

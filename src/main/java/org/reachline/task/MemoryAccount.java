@@ -22,6 +22,11 @@ public final class MemoryAccount implements AutoCloseable {
         return heldBytes;
     }
 
+    /** Returns about how much more the pool would grant. */
+    public long roomBytes() {
+        return pool.surelyGrantedBytes() - pool.usedBytes();
+    }
+
     public void take(long bytes) {
         pool.reserve(bytes);
         heldBytes += bytes;
@@ -48,6 +53,17 @@ public final class MemoryAccount implements AutoCloseable {
         long[] copy = Arrays.copyOf(array, checked(length));
         free(array);
         return copy;
+    }
+
+    public int[] resize(int[] array, long length) {
+        take(length * Integer.BYTES);
+        int[] copy = Arrays.copyOf(array, checked(length));
+        free(array);
+        return copy;
+    }
+
+    public void free(int[] array) {
+        giveBack((long) array.length * Integer.BYTES);
     }
 
     public void free(long[] array) {

@@ -1,14 +1,15 @@
 package org.reachline.witness;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.reachline.symbolic.MarkingKeys;
+import org.jspecify.annotations.Nullable;
+import org.reachline.symbolic.marking.Field;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
 /**
  * Says how much is new in a marking, among those at the same distance from a goal (as in Lipovetzky and Geffner's
- * best-first width search). A <i>fact</i> is that a place holds so many tokens. Facts are remembered by their hashes
+ * best-first width search). A <i>fact</i> is that a field of the packed marking has some value. Facts are remembered by their hashes
  * alone, since a mistake only changes the order of a search. One thread uses it at a time.
  */
 final class Novelty {
@@ -24,14 +25,14 @@ final class Novelty {
 
     private static final int INDEX_BITS = 24;
 
-    private final MarkingKeys keys;
+    private final MarkingCodec codec;
     private final MemoryAccount memory;
     private final LongArrayList facts = new LongArrayList();
     private final LongArrayList changed = new LongArrayList();
     private long[] seen = {};
 
-    Novelty(MarkingKeys keys, MemoryAccount memory) {
-        this.keys = keys;
+    Novelty(MarkingCodec codec, MemoryAccount memory) {
+        this.codec = codec;
         this.memory = memory;
     }
 
@@ -41,10 +42,10 @@ final class Novelty {
         seen = memory.newLongs((1 << INDEX_BITS) / Long.SIZE);
     }
 
-    /** Rates a marking, and remembers it. Only facts that its predecessor lacks can be new, if that has a key. */
-    Rating rate(IntArrayList key, IntArrayList predecessor, int distance) {
+    /** Rates a marking, and remembers it. Only facts that its predecessor lacks can be new, if that is known. */
+    Rating rate(int[] key, int @Nullable [] predecessor, int distance) {
         listFacts(key, predecessor);
-        long context = HashCommon.mix((long) distance << Integer.SIZE | key.getInt(0));
+        long context = HashCommon.mix((long) distance << Integer.SIZE | codec.configurationOf(key, 0));
         boolean newFact = false;
         boolean newPair = false;
         for (int index = 0; index < changed.size(); index++) {
@@ -57,18 +58,18 @@ final class Novelty {
         return newFact ? Rating.NEW_FACT : newPair ? Rating.NEW_PAIR : Rating.NOTHING_NEW;
     }
 
-    private void listFacts(IntArrayList key, IntArrayList predecessor) {
+    private void listFacts(int[] key, int @Nullable [] predecessor) {
         facts.clear();
         changed.clear();
-        boolean unrelated = predecessor.isEmpty() || key.getInt(0) != predecessor.getInt(0);
-        for (int word = 1; word < keys.countsStart(key.getInt(0)); word++) {
-            for (int bits = key.getInt(word); bits != 0; bits &= bits - 1) {
-                int position = (word - 1) * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
-                int tokens = keys.tokens(key, position);
-                long fact = HashCommon.murmurHash3((long) tokens << Integer.SIZE | position);
-                facts.add(fact);
-                if (unrelated || tokens != keys.tokens(predecessor, position)) {
-                    changed.add(fact);
+        int configuration = codec.configurationOf(key, 0);
+        for (Field field : codec.fields(configuration).all()) {
+            int value = field.valueIn(key, 0);
+            if (value != 0 || !field.isCounter()) {
+                facts.add(field.hashOf(value));
+                if (predecessor == null
+                        || codec.configurationOf(predecessor, 0) != configuration
+                        || field.valueIn(predecessor, 0) != value) {
+                    changed.add(field.hashOf(value));
                 }
             }
         }

@@ -1,10 +1,8 @@
 package org.reachline.witness;
 
-import static org.reachline.clocks.Sets.EMPTY;
-import static org.reachline.symbolic.RecordTable.NONE;
+import static org.reachline.witness.ReachedMarkings.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.shard.Sighting;
-import org.reachline.symbolic.MarkingKeys;
-import org.reachline.symbolic.MarkingStore;
+import org.reachline.symbolic.marking.Field;
+import org.reachline.symbolic.marking.Fields;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 
@@ -37,45 +36,36 @@ final class SearchOrder {
     /** Markings that have only a new pair of facts rank this much further back. */
     private static final int NEW_PAIR_PENALTY = Integer.MAX_VALUE / 4;
 
-    private final MarkingKeys keys;
-    private final MarkingStore markings;
+    private final MarkingCodec codec;
+    private final ReachedMarkings markings;
     private final MemoryAccount memory;
     private final TreeMap<Integer, IntArrayFIFOQueue> byExpansions = new TreeMap<>();
     private final TreeMap<Integer, IntArrayFIFOQueue> byDistance = new TreeMap<>();
     private final TreeMap<Integer, IntArrayFIFOQueue> byNovelty = new TreeMap<>();
     private final Novelty novelty;
 
-    /** By a marking's tag. */
-    private final IntArrayList expansions = new IntArrayList();
-
-    private final IntArrayList goalKey = new IntArrayList();
-    private final IntArrayList key = new IntArrayList();
+    private int[] goalKey = {};
     private @Nullable Sighting guide;
     private int[] focus = {};
     private long turns;
     private long guidedSince;
 
-    SearchOrder(MarkingKeys keys, MarkingStore markings, MemoryAccount memory) {
-        this.keys = keys;
+    SearchOrder(MarkingCodec codec, ReachedMarkings markings, MemoryAccount memory) {
+        this.codec = codec;
         this.markings = markings;
         this.memory = memory;
-        novelty = new Novelty(keys, memory);
+        novelty = new Novelty(codec, memory);
     }
 
-    /** A marking with this key has come to have pending states, from a predecessor whose key is empty if unknown. */
-    void add(int marking, IntArrayList itsKey, IntArrayList predecessor) {
-        while (expansions.size() <= markings.tag(marking)) {
+    /** A marking with this key has come to have pending states, from a predecessor. */
+    void add(int marking, int[] key, int[] predecessor) {
+        if (markings.expansions(marking) == 0) {
             memory.take(BYTES_PER_ENTRY);
-            expansions.add(0);
         }
-        enqueue(byExpansions, expansions.getInt(markings.tag(marking)), marking);
+        enqueue(byExpansions, markings.expansions(marking), marking);
         if (guide != null) {
-            addGuided(marking, itsKey, predecessor);
+            addGuided(marking, key, predecessor);
         }
-    }
-
-    void expanded(int marking) {
-        expansions.elements()[markings.tag(marking)]++;
     }
 
     /** Returns a marking with pending states, or none if there is none. */
@@ -97,49 +87,57 @@ final class SearchOrder {
     private void guideTo(Sighting goal) {
         guide = goal;
         guidedSince = turns;
-        keys.pack(goal.goal().configuration(), goal.marking(), goalKey);
+        goalKey = codec.pack(goal.goal().configuration(), goal.marking());
         focus = focusOf(goal.goal());
         byDistance.clear();
         byNovelty.clear();
         novelty.forget();
         for (int marking = markings.next(NONE); marking != NONE; marking = markings.next(marking)) {
-            if (markings.pending(marking) != EMPTY) {
-                markings.readKey(marking, key);
-                addGuided(marking, key, IntArrayList.of());
+            if (markings.isPending(marking)) {
+                addGuided(marking, markings.key(marking), null);
             }
         }
     }
 
     /** Each expansion counts as distance, so that no marking near the goal is expanded for ever. */
-    private void addGuided(int marking, IntArrayList itsKey, IntArrayList predecessor) {
-        int distance = keys.distance(itsKey, goalKey) + FOCUS_WEIGHT * distanceInFocus(itsKey);
-        int rank = distance + expansions.getInt(markings.tag(marking));
+    private void addGuided(int marking, int[] key, int @Nullable [] predecessor) {
+        int distance = distanceToGoal(key);
+        int rank = distance + markings.expansions(marking);
         enqueue(byDistance, rank, marking);
-        switch (novelty.rate(itsKey, predecessor, distance)) {
+        switch (novelty.rate(key, predecessor, distance)) {
             case NEW_FACT -> enqueue(byNovelty, rank, marking);
             case NEW_PAIR -> enqueue(byNovelty, rank + NEW_PAIR_PENALTY, marking);
             case NOTHING_NEW -> {}
         }
     }
 
-    private int distanceInFocus(IntArrayList itsKey) {
-        long distance = 0;
-        for (int index = 0; index < focus.length && itsKey.getInt(0) == goalKey.getInt(0); index++) {
-            distance += Math.abs(keys.tokens(itsKey, focus[index]) - keys.tokens(goalKey, focus[index]));
+    /** Returns by how many tokens a marking differs from the guide. One of another configuration is far away. */
+    private int distanceToGoal(int[] key) {
+        int configuration = codec.configurationOf(key, 0);
+        if (configuration != codec.configurationOf(goalKey, 0)) {
+            return Short.MAX_VALUE;
         }
-        return (int) Math.min(distance, Short.MAX_VALUE);
+        Fields fields = codec.fields(configuration);
+        long distance = 0;
+        for (Field field : fields.all()) {
+            distance += field.distance(field.valueIn(key, 0), field.valueIn(goalKey, 0));
+        }
+        long inFocus = 0;
+        for (int place : focus) {
+            inFocus += Math.abs(fields.tokens(key, 0, place) - fields.tokens(goalKey, 0, place));
+        }
+        return (int) (Math.min(distance, Integer.MAX_VALUE / 2) + FOCUS_WEIGHT * Math.min(inFocus, Short.MAX_VALUE));
     }
 
-    /** Returns the positions of the places that a violated invariant reads. */
+    /** Returns the places that a violated invariant reads. */
     private int[] focusOf(Goal goal) {
         if (goal.kind() != Goal.Kind.INVARIANT) {
             return new int[0];
         }
         Configuration configuration =
-                keys.nets().task().model().configurations().get(goal.configuration());
+                codec.nets().task().model().configurations().get(goal.configuration());
         Formula read = configuration.invariants().get(goal.index()).formula();
-        int[] positions = keys.order().positions(goal.configuration());
-        return read.places().distinct().mapToInt(place -> positions[place]).toArray();
+        return read.places().distinct().mapToInt(place -> place).toArray();
     }
 
     private static void enqueue(NavigableMap<Integer, IntArrayFIFOQueue> queues, int rank, int marking) {
@@ -153,7 +151,7 @@ final class SearchOrder {
             if (first.getValue().isEmpty()) {
                 queues.remove(first.getKey());
             }
-            if (markings.pending(marking) != EMPTY) {
+            if (markings.isPending(marking)) {
                 return marking;
             }
         }

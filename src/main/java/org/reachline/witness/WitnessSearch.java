@@ -2,9 +2,8 @@ package org.reachline.witness;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.clocks.Sets.EMPTY;
-import static org.reachline.symbolic.RecordTable.NONE;
+import static org.reachline.witness.ReachedMarkings.NONE;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,11 +13,9 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Sighting;
-import org.reachline.symbolic.Layout;
-import org.reachline.symbolic.MarkingKeys;
-import org.reachline.symbolic.MarkingStore;
+import org.reachline.symbolic.MarkingGoals;
 import org.reachline.symbolic.SetGraph;
-import org.reachline.symbolic.StandstillFinder;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -35,19 +32,15 @@ final class WitnessSearch implements AutoCloseable {
 
     private final MemoryAccount memory;
     private final SetGraph graph;
-    private final MarkingStore markings;
+    private final ReachedMarkings markings;
     private final VisitLog log;
     private final SearchOrder order;
     private final PathBuilder paths;
-    private final StandstillFinder standstills;
+    private final Expansion expansion;
+    private final MarkingGoals markingGoals;
     private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
     private final List<Witness> found = new ArrayList<>();
     private final List<Goal> met = new ArrayList<>();
-    private final IntArrayList key = new IntArrayList();
-    private final IntArrayList moves = new IntArrayList();
-
-    /** By a marking's tag: the last of its arrivals that are not yet visited. */
-    private final IntArrayList lastArrivals = IntArrayList.of(VisitLog.NONE);
 
     /** The goals that a visit has met, and whose paths are not yet begun. */
     private final Queue<Reached> reached = new ArrayDeque<>();
@@ -64,14 +57,14 @@ final class WitnessSearch implements AutoCloseable {
         sightings.forEach(sighting -> wanted.put(sighting.goal(), sighting));
         memory = new MemoryAccount(pool);
         try {
-            graph = new SetGraph(new MarkingKeys(new Nets(task)), memory);
-            markings = new MarkingStore(graph, memory);
+            graph = new SetGraph(new MarkingCodec(new Nets(task), MarkingCodec.WIDEST), memory);
+            markings = new ReachedMarkings(graph, memory);
             log = new VisitLog(memory);
-            order = new SearchOrder(graph.keys(), markings, memory);
-            standstills = new StandstillFinder(graph);
-            paths = new PathBuilder(graph, markings, log, standstills);
-            task.entries()
-                    .forEach(entry -> graph.entry(entry, (at, layout, set) -> offer(VisitLog.NONE, at, layout, set)));
+            order = new SearchOrder(graph.codec(), markings, memory);
+            expansion = new Expansion(graph);
+            markingGoals = new MarkingGoals(graph.codec(), wanted::containsKey);
+            paths = new PathBuilder(graph, markings, log, expansion);
+            task.entries().forEach(entry -> graph.entry(entry, (key, set) -> offer(VisitLog.NONE, key, key, set)));
         } catch (RuntimeException | Error failure) {
             memory.close();
             throw failure;
@@ -94,7 +87,10 @@ final class WitnessSearch implements AutoCloseable {
     /** Does a bounded amount of work. */
     void advance() {
         for (int steps = 0; steps < STEPS_PER_SLICE && !finished(); steps++) {
-            log.collectIfDue(markings);
+            graph.sets().collectIfDue(markings.size(), keep -> {
+                markings.update(keep);
+                log.update(keep);
+            });
             if (walk != null) {
                 walk.stepBack(movesLeft).ifPresent(this::endWalk);
             } else if (!reached.isEmpty()) {
@@ -117,32 +113,28 @@ final class WitnessSearch implements AutoCloseable {
     }
 
     private void visit(int marking) {
-        int arrival = lastArrivals.set(markings.tag(marking), VisitLog.NONE);
+        int arrival = markings.lastArrival(marking);
         int depth = log.arrival(arrival).depth();
-        if (depth > movesLeft) {
-            cutOff = true;
-            markings.visit(marking);
-            return;
-        }
         int fresh = markings.visit(marking);
-        if (fresh == EMPTY) {
+        cutOff |= depth > movesLeft;
+        if (depth > movesLeft || fresh == EMPTY) {
             return;
         }
-        order.expanded(marking);
-        int visit = log.add(new VisitLog.Visit(marking, markings.layout(marking).id, fresh, arrival, depth));
-        markings.readKey(marking, key);
+        int visit = log.add(new VisitLog.Visit(marking, fresh, arrival, depth));
+        int[] key = markings.key(marking);
+        int configuration = graph.codec().configurationOf(key, 0);
+        expansion.open(key, fresh);
         met.clear();
-        markings.readMoves(marking, key, fresh, moves, met::add);
-        Goal deadlock = new Goal(Goal.Kind.DEADLOCK, key.getInt(0), 0);
-        if (wanted.containsKey(deadlock) && graph.anyDeadlock(moves, fresh)) {
+        markingGoals.find(key, 0, met::add);
+        Goal deadlock = new Goal(Goal.Kind.DEADLOCK, configuration, 0);
+        if (wanted.containsKey(deadlock) && expansion.anyDeadlock(fresh)) {
             met.add(deadlock);
         }
-        Goal standstill = new Goal(Goal.Kind.STANDSTILL, key.getInt(0), 0);
-        if (wanted.containsKey(standstill)
-                && standstills.find(key, markings.layout(marking), moves, fresh).isPresent()) {
+        Goal standstill = new Goal(Goal.Kind.STANDSTILL, configuration, 0);
+        if (wanted.containsKey(standstill) && expansion.standstill().isPresent()) {
             met.add(standstill);
         }
-        graph.expand(key, moves, fresh, (target, layout, set) -> offer(visit, target, layout, set));
+        expansion.expand((target, set) -> offer(visit, key, target, set));
         for (Goal goal : met) {
             if (wanted.remove(goal) != null) {
                 reached.add(new Reached(goal, visit));
@@ -168,17 +160,12 @@ final class WitnessSearch implements AutoCloseable {
         found.add(Witness.untraced(goal, Witness.Path.TOO_LONG));
     }
 
-    private void offer(int parent, IntArrayList target, Layout layout, int set) {
+    private void offer(int parent, int[] source, int[] target, int set) {
         int marking = markings.intern(target);
-        if (markings.tag(marking) == 0) {
-            markings.setTag(marking, lastArrivals.size());
-            lastArrivals.add(VisitLog.NONE);
-        }
-        boolean wasIdle = markings.pending(marking) == EMPTY;
-        markings.offer(marking, layout, set);
-        lastArrivals.set(markings.tag(marking), log.arrive(parent, lastArrivals.getInt(markings.tag(marking))));
+        boolean wasIdle = !markings.isPending(marking);
+        markings.offer(marking, set, log.arrive(parent, markings.lastArrival(marking)));
         if (wasIdle) {
-            order.add(marking, target, key);
+            order.add(marking, target, source);
         }
     }
 

@@ -10,7 +10,6 @@ import static org.reachline.clocks.Sets.INFINITY;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -186,39 +185,51 @@ class ClockSetsTest {
     }
 
     @Test
-    void writtenSetsAreReadBackInAnotherStore() {
+    void writtenSetsAreReadBackInAnotherStoreThatCollectsMeanwhile() {
         forEachSeed(plain -> {
             Set<List<Long>> repeated = plain.vectors();
-            List<Set<List<Long>>> all = List.of(repeated, Set.of(), plain.vectors(), repeated);
-            int[] diagrams = all.stream().mapToInt(plain::diagram).toArray();
-            NumberWriter out = new NumberWriter();
-            try (SetWriter writer = plain.sets.writer(out)) {
-                Arrays.stream(diagrams).forEach(writer::write);
-            }
             PlainSets other = new PlainSets(0);
-            SetReader reader = other.sets.reader(new NumberReader(out.toBytes()));
+            SetWriter writer = plain.sets.newWriter();
+            SetReader reader = other.sets.newReader();
+            int length = 0;
+            for (Set<List<Long>> vectors : List.of(repeated, plain.vectors(), repeated)) {
+                NumberWriter out = new NumberWriter();
+                writer.writeLabelled(
+                        plain.sets.intern(plain.sets.label(plain.diagram(vectors), 7)),
+                        out,
+                        label -> out.write(label + 1));
+                NumberReader in = new NumberReader(out.toBytes());
+                int read = reader.readLabelled(in, in::readInt);
+                length = out.length();
 
-            all.forEach(vectors -> other.assertMembers(reader.read(), vectors));
+                assertThat(other.sets.labelOf(read)).isEqualTo(8);
+                other.assertMembers(other.sets.unlabel(read), vectors);
+                other.sets.intern(other.diagram(other.vectors()));
+                other.sets.collect(reader);
+            }
+            assertThat(length).isLessThanOrEqualTo(2);
         });
     }
 
     @Test
-    void collectionsKeepTheirRootsAndMakeEqualSetsOne() {
+    void equalSetsAreOneOnceInternedAndCollectionsKeepTheirRoots() {
         forEachSeed(plain -> {
             List<Set<List<Long>>> expected = new ArrayList<>();
             List<Integer> roots = new ArrayList<>();
             for (int round = 0; round < 3; round++) {
-                // Now and then, more nodes survive than the collector moves at once.
+                // Now and then, the nodes fill several pages.
                 int count = plain.random.nextInt(40) == 0 ? 400 : plain.random.nextInt(1, 12);
                 for (int added = 0; added < count; added++) {
                     expected.add(plain.vectors());
-                    roots.add(plain.diagram(expected.getLast()));
+                    roots.add(plain.sets.intern(plain.diagram(expected.getLast())));
+                    plain.sets.intern(plain.diagram(plain.vectors()));
+                    plain.sets.tidy();
                 }
-                roots.add(plain.diagram(List.copyOf(expected.getFirst()).reversed()));
-                expected.add(expected.getFirst());
-                plain.sets.collect(plain.random.nextBoolean(), (_, keep) -> roots.replaceAll(keep::applyAsInt));
+                plain.sets.collect(keep -> roots.replaceAll(keep::applyAsInt));
 
-                assertThat(roots.getLast()).isEqualTo(roots.getFirst());
+                assertThat(plain.sets.intern(
+                                plain.diagram(List.copyOf(expected.getFirst()).reversed())))
+                        .isEqualTo(roots.getFirst());
             }
             for (int index = 0; index < roots.size(); index++) {
                 plain.assertMembers(roots.get(index), expected.get(index));

@@ -105,7 +105,7 @@ final class PlainSets {
             out.write(1 << 1);
         }
         out.write(Sets.UNIT << SetWriter.KIND_BITS | SetWriter.TERMINAL);
-        return sets.reader(new NumberReader(out.toBytes())).read();
+        return sets.newReader().read(new NumberReader(out.toBytes()));
     }
 
     boolean has(int set, List<Long> vector) {

@@ -1,53 +1,70 @@
 package org.reachline.shard.timed;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
 import org.reachline.clocks.SetWriter;
 import org.reachline.store.NumberWriter;
-import org.reachline.symbolic.Layout;
+import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.Layouts;
-import org.reachline.symbolic.MarkingStore;
-import org.reachline.symbolic.SetGraph;
 
 /**
- * Writes one batch, for a {@link BatchReader}. For each marking it has the key, the layout, the visited set and the
- * pending set. A layout is spelled out once, and so is each node of the sets.
+ * Writes batches for one {@link BatchReader}, which reads them in order. Each layout, set and node is spelled out once in
+ * all of them, and later named by a number. It is of no use after a collection.
+ *
+ * <p>A batch begins with its sender plus 1, or 0 if it stands alone, and whether it is its writer's first. Then come, for
+ * each marking, its words, its visited set and its pending set.
  */
 final class BatchWriter {
-    private final int fullBytes;
-    private final MarkingStore markings;
-    private final NumberWriter out = new NumberWriter();
-    private final SetWriter sets;
-    private final KeyCodec keys = new KeyCodec();
-    private final Int2IntOpenHashMap layoutNumbers = new Int2IntOpenHashMap();
-    private final IntArrayList key = new IntArrayList();
+    static final int ALONE = -1;
 
-    BatchWriter(SetGraph graph, MarkingStore markings, int fullBytes) {
-        this.fullBytes = fullBytes;
-        this.markings = markings;
-        sets = graph.sets().writer(out);
+    private final Layouts layouts;
+    private final SetWriter sets;
+    private final int words;
+    private final int sender;
+    private final Int2IntOpenHashMap layoutNumbers = new Int2IntOpenHashMap();
+    private final IntConsumer writeLayout = this::writeLayout;
+    private NumberWriter out;
+
+    BatchWriter(LabelledSets store, int words, int sender) {
+        this.words = words;
+        this.sender = sender;
+        layouts = store.layouts();
+        sets = store.diagrams().newWriter();
+        out = new NumberWriter().write(sender + 1).write(true);
     }
 
-    void add(int marking) {
-        markings.readKey(marking, key);
-        keys.write(key, out);
-        Layout layout = markings.layout(marking);
-        int number = layoutNumbers.get(layout.id);
+    /** The marking's words begin at {@code at}. */
+    void add(int[] markings, int at, int visited, int pending) {
+        for (int word = 0; word < words; word++) {
+            out.writeWord(markings[at + word]);
+        }
+        sets.writeLabelled(visited, out, writeLayout);
+        sets.writeLabelled(pending, out, writeLayout);
+    }
+
+    /** Returns the bytes of the present batch so far. */
+    int length() {
+        return out.length();
+    }
+
+    /** Returns how many nodes it and its reader remember. */
+    int remembered() {
+        return sets.size();
+    }
+
+    /** Ends a batch, and begins the next. */
+    byte[] finish() {
+        byte[] batch = out.toBytes();
+        out = new NumberWriter().write(sender + 1).write(false);
+        return batch;
+    }
+
+    private void writeLayout(int layout) {
+        int number = layoutNumbers.get(layout);
         out.write(number);
         if (number == 0) {
-            layoutNumbers.put(layout.id, layoutNumbers.size() + 1);
-            Layouts.write(layout, out);
+            layoutNumbers.put(layout, layoutNumbers.size() + 1);
+            Layouts.write(layouts.get(layout), out);
         }
-        sets.write(markings.visited(marking));
-        sets.write(markings.pending(marking));
-    }
-
-    boolean full() {
-        return out.length() >= fullBytes;
-    }
-
-    byte[] finish() {
-        sets.close();
-        return out.toBytes();
     }
 }

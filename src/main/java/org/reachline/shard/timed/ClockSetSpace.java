@@ -1,18 +1,21 @@
 package org.reachline.shard.timed;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.encoding.Unboundedness;
+import org.reachline.model.State;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Division;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
-import org.reachline.symbolic.MarkingKeys;
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
-/** A task's states as markings with sets of clock values. It suits every task, and needs no preparation. Immutable. */
+/** A task's states as markings with sets of clock values. It suits every task. Thread-safe. */
 public final class ClockSetSpace implements StateSpace {
     /**
      * What a message costs, in the least work of a marking. In a round of N owners each has 1/N of the work and N messages,
@@ -20,10 +23,9 @@ public final class ClockSetSpace implements StateSpace {
      */
     private static final double WORK_PER_MESSAGE = 60;
 
-    private static final int SLICES_PER_OWNER = 8;
-
-    private final MarkingKeys keys;
+    private final Nets nets;
     private final Portions portions;
+    private @Nullable MarkingCodec open;
 
     public ClockSetSpace(Task task) {
         this(task, Portions.DEFAULT);
@@ -31,34 +33,53 @@ public final class ClockSetSpace implements StateSpace {
 
     public ClockSetSpace(Task task, Portions portions) {
         this.portions = portions;
-        keys = new MarkingKeys(new Nets(task));
+        nets = new Nets(task);
     }
 
     @Override
     public Task task() {
-        return keys.nets().task();
+        return nets.task();
     }
 
     @Override
     public void refuseIfUnbounded() {
-        Unboundedness.check(
-                keys.nets(),
-                task().entries().stream().map(keys.nets()::declared).toList());
+        Unboundedness.check(nets, task().entries().stream().map(nets::declared).toList());
+    }
+
+    /** An encoding has as many bytes as its codec's generosity. */
+    @Override
+    public byte[] widen(byte[] encoding, State source) {
+        Unboundedness.check(nets, List.of(source));
+        return new byte[codecOf(encoding).nextGenerosity()];
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
-        return new ClockSetShards(keys, memory, portions);
+    public Shards newShards(byte[] encoding, MemoryPool pool, long seed) {
+        MemoryAccount memory = new MemoryAccount(pool);
+        try {
+            return new ClockSetShards(codecOf(encoding), memory, seed, portions);
+        } catch (RuntimeException | Error failure) {
+            memory.close();
+            throw failure;
+        }
+    }
+
+    /** The first owner builds it, and the others wait for it. */
+    private synchronized MarkingCodec codecOf(byte[] encoding) {
+        if (open == null || open.generosity() != encoding.length) {
+            open = new MarkingCodec(nets, encoding.length);
+        }
+        return open;
     }
 
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
-        return new PlaceSelection(keys, samples).divide(owners, currentFunction);
+        return new Division(currentFunction, WorkMeter.shares(samples));
     }
 
     @Override
     public byte[] divideCoarsely(List<Sample> samples, int owners) {
-        return divide(samples, SLICES_PER_OWNER * owners, new byte[0]).function();
+        return new byte[0];
     }
 
     @Override

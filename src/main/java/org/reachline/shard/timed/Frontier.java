@@ -1,15 +1,18 @@
 package org.reachline.shard.timed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import static org.reachline.clocks.Sets.EMPTY;
+
+import java.util.List;
 import org.reachline.shard.RoundWork;
+import org.reachline.task.MemoryAccount;
 
 /**
- * The order in which markings with pending states are expanded. One thread uses it at a time.
+ * The order in which markings with pending states are expanded. A record's two ints are the marking's visited set and its
+ * shard. One thread uses it at a time.
  *
  * <p>It is first in, first out. The interleavings of the same steps then reach a marking together, and the union of their
  * sets is far simpler than its parts. To keep that among several owners they work in rounds, and a set that enters
- * another shard waits for the next round, even if it keeps its owner.
+ * another group of shards waits for the next round, even if it keeps its owner.
  *
  * <p>A marking that was never expanded is held back until the others are at rest, or until a round admits it. It then
  * starts from a full set, where it would otherwise be expanded many times with thin ones, at two or three times the cost.
@@ -18,16 +21,26 @@ final class Frontier {
     private static final int READY_PER_TAKEN = 64;
     private static final int REMEMBERED_VISITS = 1 << 10;
 
-    private final IntArrayFIFOQueue ready = new IntArrayFIFOQueue();
-    private final IntArrayFIFOQueue nextRound = new IntArrayFIFOQueue();
-    private final IntArrayFIFOQueue held = new IntArrayFIFOQueue();
+    final RecordQueue ready;
+    private final RecordQueue nextRound;
+    private final RecordQueue held;
     private boolean inRounds;
     private long firstWork;
     private long repeatedWork;
     private double usualWork;
 
-    void add(int marking, boolean expandedBefore, boolean fromOtherShard) {
-        (!expandedBefore ? held : inRounds && fromOtherShard ? nextRound : ready).enqueue(marking);
+    Frontier(int words, MemoryAccount memory) {
+        ready = new RecordQueue(words, memory);
+        nextRound = new RecordQueue(words, memory);
+        held = new RecordQueue(words, memory);
+    }
+
+    List<RecordQueue> queues() {
+        return List.of(ready, nextRound, held);
+    }
+
+    void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
+        (visited == EMPTY ? held : inRounds && fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
     }
 
     int size() {
@@ -39,33 +52,36 @@ final class Frontier {
     }
 
     /**
-     * Replaces the contents of a list by the next markings, at least one. They will not see each other's successors, so
-     * they are only a small part of those that are ready.
+     * Returns how many markings to take from {@link #ready} next, at least one. They will not see each other's successors,
+     * so they are only a small part of those that are ready, unless none was expanded before.
      */
-    void take(int most, IntArrayList markings) {
+    int prepare(int most) {
         if (ready.isEmpty()) {
-            makeReady(held);
+            ready.takeAll(held);
         }
-        markings.clear();
-        for (int left = Math.clamp(ready.size() / READY_PER_TAKEN, 1, most); left > 0; left--) {
-            markings.add(ready.dequeueInt());
-        }
+        return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
     }
 
     void beginRound(boolean admit) {
         inRounds = true;
         firstWork = 0;
         repeatedWork = 0;
-        makeReady(nextRound);
+        ready.takeAll(nextRound);
         if (admit) {
-            makeReady(held);
+            ready.takeAll(held);
         }
     }
 
-    void recordWork(int work, boolean expandedBefore) {
-        usualWork += (work - usualWork) / REMEMBERED_VISITS;
-        firstWork += expandedBefore ? 0 : work;
-        repeatedWork += expandedBefore ? work : 0;
+    void endRounds() {
+        inRounds = false;
+        ready.takeAll(nextRound);
+    }
+
+    /** Some visits, of which some were a marking's first, have taken this much. */
+    void recordWork(long work, int visits, int firstVisits) {
+        usualWork += (work - usualWork * visits) / REMEMBERED_VISITS;
+        firstWork += work * firstVisits / visits;
+        repeatedWork += work * (visits - firstVisits) / visits;
     }
 
     /** Guesses the work of expanding each listed marking once. */
@@ -75,18 +91,5 @@ final class Frontier {
 
     RoundWork roundWork() {
         return new RoundWork(firstWork, repeatedWork);
-    }
-
-    void clear() {
-        inRounds = false;
-        ready.clear();
-        nextRound.clear();
-        held.clear();
-    }
-
-    private void makeReady(IntArrayFIFOQueue waiting) {
-        while (!waiting.isEmpty()) {
-            ready.enqueue(waiting.dequeueInt());
-        }
     }
 }

@@ -1,13 +1,13 @@
 package org.reachline.shard.timed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.encoding.Unboundedness;
 import org.reachline.semantics.Nets;
-import org.reachline.symbolic.Layout;
 import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StateSets;
+import org.reachline.symbolic.marking.Field;
 
 /** Asks whether the task is unbounded each time that a place reaches a new order of magnitude. One thread uses it. */
 final class GrowthWatch {
@@ -19,7 +19,7 @@ final class GrowthWatch {
 
     GrowthWatch(SetGraph graph) {
         this.graph = graph;
-        Nets nets = graph.keys().nets();
+        Nets nets = graph.codec().nets();
         threshold = FIRST_EXCESS
                 + (long) IntStream.range(0, nets.size())
                         .flatMap(configuration ->
@@ -28,12 +28,16 @@ final class GrowthWatch {
                         .orElse(0);
     }
 
-    /** Sees reachable states. Throws {@link org.reachline.task.NoVerdictException} if it finds the proof. */
-    void see(IntArrayList key, Layout layout, int set) {
-        for (int index = graph.keys().countsStart(key.getInt(0)) + 1; index < key.size(); index += 2) {
-            if (key.getInt(index) > threshold) {
-                threshold = (long) FACTOR * key.getInt(index);
-                Unboundedness.check(graph.keys().nets(), List.of(graph.pick(key, layout, set, _ -> true)));
+    /** Sees a reachable source. Throws {@link org.reachline.task.NoVerdictException} if it finds the proof. */
+    void see(StateSets states, int source) {
+        int at = source * states.words;
+        for (Field counter : graph.codec()
+                .fields(graph.codec().configurationOf(states.markings, at))
+                .counters()) {
+            if (counter.valueIn(states.markings, at) > threshold) {
+                threshold = (long) FACTOR * counter.valueIn(states.markings, at);
+                Unboundedness.check(
+                        graph.codec().nets(), List.of(graph.pick(states, source, states.sets[source], _ -> true)));
             }
         }
     }

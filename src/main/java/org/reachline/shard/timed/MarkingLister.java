@@ -1,6 +1,5 @@
 package org.reachline.shard.timed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.MarkingList;
 import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StateSets;
 
 /** Lists finished markings, and gives up once the lists are too long. One thread uses it at a time. */
 final class MarkingLister {
@@ -25,7 +25,7 @@ final class MarkingLister {
 
     MarkingLister(SetGraph graph) {
         this.graph = graph;
-        Nets nets = graph.keys().nets();
+        Nets nets = graph.codec().nets();
         mostPlaces = IntStream.range(0, nets.size())
                 .map(configuration -> nets.get(configuration).placeCount())
                 .max()
@@ -38,17 +38,18 @@ final class MarkingLister {
         next = markings > mostBytes / LEAST_BYTES_PER_MARKING ? null : new MarkingList.Builder(mostPlaces);
     }
 
-    /** Takes all the states of one marking, which has these moves. */
-    void add(IntArrayList key, IntArrayList moves, int set, boolean standstill) {
+    /** Takes all the states of a source, whose moves have been found. */
+    void add(StateSets states, int source, boolean standstill) {
         MarkingList.Builder list = next;
         if (list != null) {
+            int set = states.sets[source];
             list.add(new MarkingList.Entry(
-                    key.getInt(0),
-                    graph.keys().unpackTokens(key),
-                    graph.sets().size(set),
-                    graph.switchesInside(moves),
-                    graph.anyStuck(moves, set),
-                    graph.anyAtRest(moves, set),
+                    states.configuration(source),
+                    graph.codec().unpackTokens(states.markings, source * states.words),
+                    graph.sets().diagrams().size(set),
+                    states.switchesInside(source),
+                    graph.anyStuck(states, source, set),
+                    graph.anyAtRest(states, source, set),
                     standstill));
             if (list.length() >= PLAIN_BYTES_PER_LIST) {
                 end(list);

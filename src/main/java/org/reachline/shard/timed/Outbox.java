@@ -1,74 +1,111 @@
 package org.reachline.shard.timed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.ClockSets;
 import org.reachline.shard.Shards;
-import org.reachline.symbolic.MarkingStore;
-import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.LabelledSets;
+import org.reachline.task.MemoryAccount;
 
-/** The markings whose states are to leave for other owners. One thread uses it at a time. */
-final class Outbox {
-    private static final int LARGE_MARKINGS = 1 << 15;
+/** The states that are to leave for other owners. One thread uses it at a time. */
+final class Outbox implements ClockSets.Roots {
     private static final int BATCHES_PER_DRAIN = 4;
 
-    private final SetGraph graph;
-    private final MarkingStore markings;
+    /** About what a marking and the names of its sets take in a batch. */
+    private static final int BYTES_PER_MARKING = 16;
+
+    /** All links together remember about so many nodes, at some 30 bytes each. Fewer do if memory is short. */
+    private static final int MOST_REMEMBERED = 1 << 20;
+
+    private static final int ROOM_PER_REMEMBERED = 512;
+
+    private final LabelledSets sets;
+    private final int words;
     private final int batchBytes;
-    private final IntConsumer afterLeaving;
-    private final List<IntArrayList> byOwner = new ArrayList<>();
+    private final MemoryAccount memory;
+    private final List<Link> links = new ArrayList<>();
+    private int self = BatchWriter.ALONE;
     private int size;
     private int nextOwner;
 
-    Outbox(SetGraph graph, MarkingStore markings, int batchBytes, IntConsumer afterLeaving) {
-        this.batchBytes = batchBytes;
-        this.graph = graph;
-        this.markings = markings;
-        this.afterLeaving = afterLeaving;
+    /** The way to one owner. A record's two ints are its visited and its pending set. */
+    private static final class Link {
+        final RecordQueue waiting;
+
+        @Nullable
+        BatchWriter writer;
+
+        Link(RecordQueue waiting) {
+            this.waiting = waiting;
+        }
     }
 
-    int size() {
-        return size;
+    Outbox(LabelledSets sets, int words, int batchBytes, MemoryAccount memory) {
+        this.sets = sets;
+        this.words = words;
+        this.batchBytes = batchBytes;
+        this.memory = memory;
+    }
+
+    /** Begins anew as the owner with an index, or -1. It is empty. */
+    void assign(int newSelf) {
+        self = newSelf;
+        links.forEach(link -> memory.free(link.waiting.cells));
+        links.clear();
+    }
+
+    boolean isEmpty() {
+        return size == 0;
     }
 
     boolean isLarge() {
-        return size >= LARGE_MARKINGS;
+        return size >= batchBytes / BYTES_PER_MARKING;
     }
 
-    /** The marking is not listed. */
-    void add(int owner, int marking) {
-        while (byOwner.size() <= owner) {
-            byOwner.add(new IntArrayList());
+    void add(int owner, int[] markings, int at, int visited, int pending) {
+        while (links.size() <= owner) {
+            links.add(new Link(new RecordQueue(words, memory)));
         }
-        byOwner.get(owner).add(marking);
+        links.get(owner).waiting.add(markings, at, visited, pending);
         size++;
-    }
-
-    void clear() {
-        byOwner.clear();
-        size = 0;
     }
 
     /** Writes at most one batch for each owner. They take turns if not all fit. */
     void drain(Shards.Outlet outlet) {
         long bytes = 0;
-        for (int turn = 0; turn < byOwner.size() && bytes < (long) BATCHES_PER_DRAIN * batchBytes; turn++) {
-            nextOwner = (nextOwner + 1) % byOwner.size();
-            IntArrayList leaving = byOwner.get(nextOwner);
-            if (!leaving.isEmpty()) {
-                BatchWriter writer = new BatchWriter(graph, markings, batchBytes);
-                int count = 0;
-                for (; count < leaving.size() && !writer.full(); count++) {
-                    writer.add(leaving.getInt(count));
-                    afterLeaving.accept(leaving.getInt(count));
-                }
-                leaving.removeElements(0, count);
-                size -= count;
-                byte[] batch = writer.finish();
+        long mostRemembered = Math.min(MOST_REMEMBERED, memory.roomBytes() / ROOM_PER_REMEMBERED) / (links.size() + 1);
+        for (int turn = 0; turn < links.size() && bytes < (long) BATCHES_PER_DRAIN * batchBytes; turn++) {
+            nextOwner = (nextOwner + 1) % links.size();
+            Link link = links.get(nextOwner);
+            if (!link.waiting.isEmpty()) {
+                int sender = outlet.keepsOrder() ? self : BatchWriter.ALONE;
+                BatchWriter writer = link.writer != null ? link.writer : new BatchWriter(sets, words, sender);
+                byte[] batch = write(link.waiting, writer);
+                link.writer = sender != BatchWriter.ALONE && writer.remembered() <= mostRemembered ? writer : null;
                 bytes += batch.length;
                 outlet.send(nextOwner, batch);
             }
         }
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        for (Link link : links) {
+            link.writer = null;
+            link.waiting.replace(0, keep);
+            link.waiting.replace(1, keep);
+        }
+    }
+
+    private byte[] write(RecordQueue waiting, BatchWriter writer) {
+        do {
+            int record = waiting.remove();
+            writer.add(waiting.cells, record, waiting.first(record), waiting.second(record));
+            size--;
+        } while (!waiting.isEmpty() && writer.length() < batchBytes);
+        waiting.trim();
+        return writer.finish();
     }
 }

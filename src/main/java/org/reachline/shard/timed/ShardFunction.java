@@ -1,62 +1,29 @@
 package org.reachline.shard.timed;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import org.reachline.shard.ShardMap;
-import org.reachline.symbolic.MarkingKeys;
 
 /**
- * Finds a marking's shard by a hash of the tokens in some places. A place counts alike in all the configurations that
- * keep it, so a switch mostly stays within a shard. Immutable.
+ * Finds a marking's shard. The high bits are its <i>group</i>, a hash of which timed places are marked. Markings of
+ * different groups share no sets, so owners that hold whole groups compute no image twice. The low bits are a hash of the
+ * whole marking, by which a busy group can be divided.
  */
 final class ShardFunction {
-    /** For each configuration: the bits of a key that count, and a random number for each position. */
-    private final int[][] masks;
+    static final int SHARDS_PER_GROUP = 32;
+    static final int GROUPS = ShardMap.SHARDS / SHARDS_PER_GROUP;
 
-    private final long[][] factors;
+    private ShardFunction() {}
 
-    /** The bytes are a bit for each {@link org.reachline.symbolic.PlaceOrder#classOf class} of places, or none for all. */
-    ShardFunction(MarkingKeys keys, byte[] bytes) {
-        BitSet chosen = BitSet.valueOf(bytes);
-        masks = new int[keys.nets().size()][];
-        factors = new long[masks.length][];
-        for (int configuration = 0; configuration < masks.length; configuration++) {
-            int[] places = keys.order().places(configuration);
-            masks[configuration] = new int[keys.countsStart(configuration)];
-            factors[configuration] = new long[places.length];
-            for (int position = 0; position < places.length; position++) {
-                int placeClass = keys.order().classOf(configuration, places[position]);
-                if (chosen.isEmpty() || chosen.get(placeClass)) {
-                    masks[configuration][1 + position / Integer.SIZE] |= 1 << position;
-                    factors[configuration][position] = factorOf(placeClass);
-                }
-            }
-        }
+    /** Takes the hashes that a {@link org.reachline.symbolic.marking.MarkingCodec} gives. */
+    static int shardOf(int clockHash, long hash) {
+        return shardIn(HashCommon.mix(clockHash) & GROUPS - 1, hash);
     }
 
-    /** A marking's hash is the sum of its chosen places' tokens, each times this. */
-    static long factorOf(int placeClass) {
-        return HashCommon.murmurHash3(placeClass + 1L);
+    static int shardIn(int group, long hash) {
+        return group * SHARDS_PER_GROUP + ((int) (hash >>> 24) & SHARDS_PER_GROUP - 1);
     }
 
-    static int shardOfHash(long hash) {
-        return (int) (HashCommon.murmurHash3(hash) >>> -ShardMap.SHARD_BITS);
-    }
-
-    int shardOf(IntArrayList key) {
-        int[] words = key.elements();
-        int[] mask = masks[words[0]];
-        long[] factor = factors[words[0]];
-        long hash = 0;
-        for (int word = 1; word < mask.length; word++) {
-            for (int bits = words[word] & mask[word]; bits != 0; bits &= bits - 1) {
-                hash += factor[(word - 1) * Integer.SIZE + Integer.numberOfTrailingZeros(bits)];
-            }
-        }
-        for (int index = mask.length; index < key.size(); index += 2) {
-            hash += factor[words[index]] * (words[index + 1] - 1);
-        }
-        return shardOfHash(hash);
+    static int groupOf(int shard) {
+        return shard / SHARDS_PER_GROUP;
     }
 }

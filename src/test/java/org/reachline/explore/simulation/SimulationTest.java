@@ -30,7 +30,8 @@ class SimulationTest {
             Map.entry(Coverage.Feature.GREW, 17),
             Map.entry(Coverage.Feature.SHRANK, 13),
             Map.entry(Coverage.Feature.REBALANCED, 12),
-            Map.entry(Coverage.Feature.CHANGED_FUNCTION, 12),
+            // Only packed states have a function that changes.
+            Map.entry(Coverage.Feature.CHANGED_FUNCTION, 2),
             Map.entry(Coverage.Feature.USED_GRID, 9),
             Map.entry(Coverage.Feature.WITHHELD_CREDIT, 9),
             Map.entry(Coverage.Feature.LOST_A_FILE, 1),

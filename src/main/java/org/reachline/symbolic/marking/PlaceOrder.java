@@ -1,7 +1,8 @@
-package org.reachline.symbolic;
+package org.reachline.symbolic.marking;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ import org.reachline.semantics.Net;
 import org.reachline.semantics.Nets;
 
 /**
- * The order of each configuration's places in a marking's key, which is also that of their clocks in a diagram. Timed
+ * The order of each configuration's places, which is that of their clocks in a diagram. Timed
  * places come first, and those of much shorter timers before the others. Instances that signal each other stand close, and places that a switch keeps have the same order
  * on both sides of it. It depends only on the task. Immutable.
  */
@@ -25,6 +26,7 @@ public final class PlaceOrder {
 
     private final DisjointSets kept;
     private final int[] classes;
+    private final BitSet timedClasses = new BitSet();
     private final int[][] placesInOrder;
     private final int[][] positions;
 
@@ -59,6 +61,9 @@ public final class PlaceOrder {
                             .thenComparingInt(place -> classOf(configuration, place)))
                     .mapToInt(Integer::intValue)
                     .toArray();
+            IntStream.range(0, net.placeCount())
+                    .filter(place -> net.stop(place) > 0)
+                    .forEach(place -> timedClasses.set(classOf(configuration, place)));
             positions[configuration] = Orders.positions(placesInOrder[configuration]);
         }
     }
@@ -66,6 +71,16 @@ public final class PlaceOrder {
     /** Returns a number that a place shares with just those that it is kept as, over any switches. */
     public int classOf(int configuration, int place) {
         return classes[number(configuration, place)];
+    }
+
+    /** Whether a place has a clock, here or where it is kept. */
+    public boolean isEverTimed(int configuration, int place) {
+        return timedClasses.get(classOf(configuration, place));
+    }
+
+    /** Lies above every class. */
+    public int classLimit() {
+        return classes.length;
     }
 
     /** Callers do not change the array. */
@@ -140,7 +155,7 @@ public final class PlaceOrder {
         return groups.toArray(int[][]::new);
     }
 
-    private static IntStream changed(Transition transition) {
+    static IntStream changed(Transition transition) {
         return IntStream.concat(
                 transition.takes().stream().mapToInt(Transition.Take::place),
                 transition.puts().stream().mapToInt(Transition.Put::place));

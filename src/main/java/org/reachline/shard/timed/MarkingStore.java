@@ -1,0 +1,252 @@
+package org.reachline.shard.timed;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.reachline.clocks.Sets.EMPTY;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Prefetch;
+import org.reachline.symbolic.LabelledSets;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StateSets;
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.MemoryAccount;
+
+/**
+ * One owner's markings, each with the clock values that were <i>visited</i> and those that are <i>pending</i>, which may
+ * overlap. One thread uses it at a time.
+ *
+ * <p>A marking costs its words and one int, in the table of its group. That int is its visited set. While it has a pending
+ * set, it is that set instead, marked as {@link #QUEUED}, and the visited set waits in the {@link Frontier}.
+ */
+final class MarkingStore implements ClockSets.Roots {
+    static final int QUEUED = Integer.MIN_VALUE;
+
+    /** The value of a marking that has been handed over, and is yet to be removed. */
+    private static final int GONE = QUEUED | EMPTY;
+
+    final Frontier frontier;
+    private final MarkingCodec codec;
+    private final int words;
+    private final LabelledSets sets;
+    private final long seed;
+    private final MemoryAccount memory;
+    private final @Nullable MarkingTable[] tables = new MarkingTable[ShardFunction.GROUPS];
+    private final Prefetch prefetch = new Prefetch();
+    private final long[] states;
+    private long size;
+
+    // These are by the position of a marking among those that are handled together.
+    private final long[] hashes = new long[Prefetch.AT_ONCE];
+    private final int[] slots = new int[Prefetch.AT_ONCE];
+    private final int[] known = new int[Prefetch.AT_ONCE];
+    private final int[] offered = new int[Prefetch.AT_ONCE];
+
+    /** Receives a marking whose words begin at {@code at}. Either set may be empty. */
+    @FunctionalInterface
+    interface Visitor {
+        void accept(int[] markings, int at, int shard, int visited, int pending);
+    }
+
+    MarkingStore(SetGraph graph, long seed, MemoryAccount memory) {
+        this.seed = HashCommon.mix(seed + 1);
+        this.memory = memory;
+        codec = graph.codec();
+        words = codec.words();
+        sets = graph.sets();
+        frontier = new Frontier(words, memory);
+        states = new long[codec.nets().size()];
+    }
+
+    long size() {
+        return size;
+    }
+
+    /** Returns the visited states of each configuration, in a new array. */
+    long[] states() {
+        return states.clone();
+    }
+
+    /** Returns null if the group has no markings. */
+    @Nullable
+    MarkingTable table(int group) {
+        return tables[group];
+    }
+
+    /** Adds to the pending sets of some markings. */
+    void offer(Offers offers) {
+        int read = 0;
+        for (int index = 0; index < offers.size; index++) {
+            MarkingTable table = tableOf(offers.shards[index]);
+            read += table.touch(offers.hashes[index]);
+        }
+        prefetch.use(read);
+        int waiting = 0;
+        for (int index = 0; index < offers.size; index++) {
+            int at = offers.starts[index];
+            int set = offers.sets[index];
+            MarkingTable table = tableOf(offers.shards[index]);
+            int slot = table.find(offers.markings, at, offers.hashes[index]);
+            int value = table.value(slot);
+            if ((value & ~QUEUED) == set) {
+                continue;
+            }
+            if (value < 0) {
+                known[waiting] = value & ~QUEUED;
+                offered[waiting] = set;
+                slots[waiting++] = index;
+                continue;
+            }
+            frontier.add(offers.markings, at, value, offers.shards[index], offers.fromOtherGroup[index]);
+            int pending = sets.diagrams().intern(set) | QUEUED;
+            if (value == EMPTY) {
+                table.add(slot, offers.markings, at, pending);
+                size++;
+            } else {
+                table.setValue(slot, pending);
+            }
+        }
+        unite(offers, waiting);
+        offers.size = 0;
+    }
+
+    /** Adds the offers that found other pending sets. */
+    private void unite(Offers offers, int count) {
+        sets.prefetchPairs(known, offered, count);
+        for (int position = 0; position < count; position++) {
+            int index = slots[position];
+            MarkingTable table = tableOf(offers.shards[index]);
+            int slot = table.find(offers.markings, offers.starts[index], offers.hashes[index]);
+            table.setValue(slot, sets.union(table.value(slot) & ~QUEUED, offered[position]) | QUEUED);
+        }
+    }
+
+    /** Adds a marking that this owner lacks, with its visited set. */
+    void restore(int[] markings, int at, int shard, int visited) {
+        MarkingTable table = tableOf(shard);
+        int slot = table.find(markings, at, codec.hash(markings, at));
+        checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
+        table.add(slot, markings, at, visited);
+        size++;
+        count(markings, at, sets.diagrams().size(visited));
+    }
+
+    /**
+     * Takes some markings from the frontier, and moves their pending sets into their visited sets. Replaces the contents of
+     * {@code fresh} by the parts that were new, and puts the shard of each marking taken into {@code shards}.
+     *
+     * @param firstVisits gets the indexes in {@code fresh} of the markings that were never visited before
+     */
+    void visit(int count, StateSets fresh, int[] shards, IntArrayList firstVisits) {
+        RecordQueue queue = frontier.ready;
+        for (int index = 0; index < count; index++) {
+            int record = queue.get(index);
+            hashes[index] = codec.hash(queue.cells, record);
+            known[index] = queue.first(record);
+            shards[index] = queue.second(record);
+        }
+        int read = 0;
+        for (int index = 0; index < count; index++) {
+            MarkingTable table = tableOf(shards[index]);
+            read += table.touch(hashes[index]);
+        }
+        prefetch.use(read);
+        for (int index = 0; index < count; index++) {
+            MarkingTable table = tableOf(shards[index]);
+            slots[index] = table.find(queue.cells, queue.get(index), hashes[index]);
+            offered[index] = table.value(slots[index]) & ~QUEUED;
+        }
+        sets.prefetchPairs(known, offered, count);
+        fresh.size = 0;
+        firstVisits.clear();
+        for (int index = 0; index < count; index++) {
+            int record = queue.remove();
+            long added = sets.addNew(known[index], offered[index]);
+            tableOf(shards[index]).setValue(slots[index], ClockSets.unionOf(added));
+            if (known[index] == EMPTY) {
+                firstVisits.add(fresh.size);
+            }
+            if (ClockSets.newOf(added) != EMPTY) {
+                fresh.add(queue.cells, record, ClockSets.newOf(added));
+            }
+        }
+        sets.diagrams().prefetch(fresh.sets, fresh.size);
+        for (int index = 0; index < fresh.size; index++) {
+            count(fresh.markings, index * words, sets.diagrams().size(fresh.sets[index]));
+        }
+    }
+
+    /** Returns the pending set of a record of the frontier. */
+    int pending(RecordQueue queue, int record) {
+        MarkingTable table = tableOf(queue.second(record));
+        return table.value(table.find(queue.cells, record, codec.hash(queue.cells, record))) & ~QUEUED;
+    }
+
+    /** Hands over the markings of some shards that have pending states. {@link #release} must follow for their groups. */
+    void releasePending(IntPredicate leaves, Visitor leaving) {
+        for (RecordQueue queue : frontier.queues()) {
+            RecordQueue all = new RecordQueue(words, memory);
+            all.takeAll(queue);
+            while (!all.isEmpty()) {
+                int record = all.remove();
+                int shard = all.second(record);
+                if (leaves.test(shard)) {
+                    MarkingTable table = tableOf(shard);
+                    int slot = table.find(all.cells, record, codec.hash(all.cells, record));
+                    leave(all.cells, record, shard, all.first(record), table.value(slot) & ~QUEUED, leaving);
+                    table.setValue(slot, GONE);
+                } else {
+                    queue.add(all.cells, record, all.first(record), shard);
+                }
+            }
+            memory.free(all.cells);
+        }
+    }
+
+    /** Hands over the other markings of some shards of a group, and frees their room. */
+    void release(int group, IntPredicate leaves, Visitor leaving) {
+        MarkingTable table = tableOf(group * ShardFunction.SHARDS_PER_GROUP);
+        size -= table.size();
+        table.removeIf(slot -> {
+            int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
+            if (leaves.test(shard) && table.value(slot) != GONE) {
+                leave(table.cells, slot, shard, table.value(slot), EMPTY, leaving);
+            }
+            return leaves.test(shard);
+        });
+        size += table.size();
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        for (MarkingTable table : tables) {
+            if (table != null) {
+                table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED));
+            }
+        }
+        frontier.queues().forEach(queue -> queue.replace(0, keep));
+    }
+
+    private void leave(int[] markings, int at, int shard, int visited, int pending, Visitor leaving) {
+        count(markings, at, -sets.diagrams().size(visited));
+        leaving.accept(markings, at, shard, visited, pending);
+    }
+
+    private void count(int[] markings, int at, long gained) {
+        int configuration = codec.configurationOf(markings, at);
+        states[configuration] = Math.addExact(states[configuration], gained);
+    }
+
+    private MarkingTable tableOf(int shard) {
+        MarkingTable table = tables[ShardFunction.groupOf(shard)];
+        if (table == null) {
+            table = new MarkingTable(codec, seed, memory);
+            tables[ShardFunction.groupOf(shard)] = table;
+        }
+        return table;
+    }
+}

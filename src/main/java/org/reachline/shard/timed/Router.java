@@ -1,0 +1,148 @@
+package org.reachline.shard.timed;
+
+import static java.util.Objects.requireNonNull;
+import static org.reachline.clocks.Sets.EMPTY;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
+import org.reachline.clocks.ClockSets;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.store.NumberReader;
+import org.reachline.symbolic.LabelledSets;
+import org.reachline.symbolic.Moves;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StateSets;
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.MemoryAccount;
+
+/**
+ * Takes states to their owner: into this one's {@link MarkingStore}, or into its {@link Outbox}. They may be successors,
+ * the contents of a batch, or those of a shard that this owner has lost. One thread uses it at a time.
+ */
+final class Router implements ClockSets.Roots {
+    private final MarkingCodec codec;
+    private final int words;
+    private final LabelledSets sets;
+    private final MarkingStore store;
+    private final Outbox outbox;
+    private final Offers offers = new Offers();
+    private final StateSets arrived;
+    private final Int2ObjectOpenHashMap<BatchReader> readersBySender = new Int2ObjectOpenHashMap<>();
+
+    /** The groups that still hold markings of shards which this owner has lost. */
+    private final BitSet leavingGroups = new BitSet();
+
+    private short[] owners = {};
+    private int self = -1;
+
+    Router(SetGraph graph, MarkingStore store, int batchBytes, MemoryAccount memory) {
+        this.store = store;
+        codec = graph.codec();
+        words = codec.words();
+        sets = graph.sets();
+        arrived = graph.newSources(StateSets.CAPACITY);
+        outbox = new Outbox(sets, words, batchBytes, memory);
+    }
+
+    /** See {@link Shards#assign}. */
+    void assign(ShardMap map, int newSelf) {
+        for (int shard = 0; shard < owners.length; shard++) {
+            int group = ShardFunction.groupOf(shard);
+            if (owners[shard] == self && map.owners()[shard] != newSelf && store.table(group) != null) {
+                leavingGroups.set(group);
+            }
+        }
+        owners = map.owners();
+        self = newSelf;
+        readersBySender.clear();
+        outbox.assign(self);
+        if (!leavingGroups.isEmpty()) {
+            store.releasePending(this::isForeign, this::passOn);
+        }
+    }
+
+    /** Takes the images of some moves. */
+    void route(StateSets from, Moves moves) {
+        offers.markings = moves.targets;
+        for (int move = 0; move < moves.size; move++) {
+            boolean otherGroup = moves.clockHashes[move] != from.clockHash(moves.sources[move]);
+            route(move * words, moves.clockHashes[move], EMPTY, moves.images[move], otherGroup);
+        }
+        store.offer(offers);
+    }
+
+    void route(int[] marking, int set) {
+        offers.markings = marking;
+        route(0, codec.clockHash(marking, 0), EMPTY, set, false);
+        store.offer(offers);
+    }
+
+    void absorb(byte[] batch) {
+        NumberReader in = new NumberReader(batch);
+        int sender = in.readInt() - 1;
+        BatchReader reader = in.readFlag() ? new BatchReader(sets, words) : requireNonNull(readersBySender.get(sender));
+        if (sender != BatchWriter.ALONE) {
+            readersBySender.put(sender, reader);
+        }
+        reader.open(in);
+        offers.markings = arrived.markings;
+        while (!in.atEnd()) {
+            for (int at = 0; at < arrived.markings.length && !in.atEnd(); at += words) {
+                reader.readMarking(arrived.markings, at);
+                route(at, codec.clockHash(arrived.markings, at), reader.readSet(), reader.readSet(), false);
+            }
+            store.offer(offers);
+            sets.diagrams().tidy();
+        }
+    }
+
+    boolean hasOutgoing() {
+        return !outbox.isEmpty() || !leavingGroups.isEmpty();
+    }
+
+    boolean outgoingIsLarge() {
+        return outbox.isLarge() || !leavingGroups.isEmpty();
+    }
+
+    void drain(Shards.Outlet outlet) {
+        for (int group; !outbox.isLarge() && (group = leavingGroups.nextSetBit(0)) >= 0; leavingGroups.clear(group)) {
+            store.release(group, this::isForeign, this::passOn);
+        }
+        outbox.drain(outlet);
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        outbox.update(keep);
+        readersBySender.values().forEach(reader -> reader.update(keep));
+    }
+
+    /** Takes the marking that begins at {@code at} among those of the offers. */
+    private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
+        long hash = codec.hash(offers.markings, at);
+        int shard = ShardFunction.shardOf(clockHash, hash);
+        if (isForeign(shard)) {
+            passOn(offers.markings, at, shard, visited, pending);
+            return;
+        }
+        if (visited != EMPTY) {
+            store.restore(offers.markings, at, shard, visited);
+        }
+        if (pending != EMPTY) {
+            offers.add(at, hash, shard, pending, fromOtherGroup);
+            if (offers.isFull()) {
+                store.offer(offers);
+            }
+        }
+    }
+
+    private boolean isForeign(int shard) {
+        return owners[shard] != self;
+    }
+
+    private void passOn(int[] markings, int at, int shard, int visited, int pending) {
+        outbox.add(owners[shard], markings, at, visited, sets.diagrams().intern(pending));
+    }
+}

@@ -1,0 +1,54 @@
+package org.reachline.shard.timed;
+
+import static org.reachline.clocks.Sets.EMPTY;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Goes through all the markings of a store, which gains and loses none meanwhile. One thread uses it at a time. */
+final class StoreCursor {
+    private final MarkingStore store;
+    private final List<RecordQueue> queuesLeft;
+    private int group;
+    private int slot;
+    private int index;
+
+    // The present marking. Its words begin at `at`.
+    int[] markings = {};
+    int at;
+    int visited;
+    int pending;
+
+    StoreCursor(MarkingStore store) {
+        this.store = store;
+        queuesLeft = new ArrayList<>(store.frontier.queues());
+    }
+
+    /** Moves on, and returns false if there is no further marking. */
+    boolean advance() {
+        for (; group < ShardFunction.GROUPS; group++, slot = 0) {
+            MarkingTable table = store.table(group);
+            while (table != null && (slot = table.nextFrom(slot)) < table.cells.length) {
+                markings = table.cells;
+                at = slot;
+                slot = table.after(slot);
+                if ((table.value(at) & MarkingStore.QUEUED) == 0) {
+                    visited = table.value(at);
+                    pending = EMPTY;
+                    return true;
+                }
+            }
+        }
+        for (; !queuesLeft.isEmpty(); queuesLeft.removeFirst(), index = 0) {
+            RecordQueue queue = queuesLeft.getFirst();
+            if (index < queue.size()) {
+                markings = queue.cells;
+                at = queue.get(index++);
+                visited = queue.first(at);
+                pending = store.pending(queue, at);
+                return true;
+            }
+        }
+        return false;
+    }
+}

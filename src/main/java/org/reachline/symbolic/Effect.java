@@ -1,0 +1,23 @@
+package org.reachline.symbolic;
+
+import org.reachline.clocks.Interval;
+
+/**
+ * What a move asks of the clocks and does to them, whatever else it changes. Immutable.
+ *
+ * @param switchIndex that of a {@link Kind#SWITCH}
+ * @param resets for a step, the timed places that it takes from or puts into, in the order of their clocks
+ */
+record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
+    enum Kind {
+        STEP,
+        SWITCH,
+
+        /** Only asks whether any moment lies in the guard. */
+        TEST
+    }
+
+    record Window(int place, Interval interval) {}
+
+    record Reset(int place, boolean marked) {}
+}

@@ -1,0 +1,62 @@
+package org.reachline.symbolic;
+
+import java.util.Arrays;
+import org.reachline.model.Transition.Take;
+import org.reachline.semantics.Net;
+
+/** All that the passing of time depends on in a marking. Millions of markings share a few. Immutable. */
+final class Shape {
+    final int id;
+    final int configuration;
+
+    /** Whether no time passes, because a transition without a window is enabled or an urgent switch is open. */
+    final boolean instant;
+
+    /** Whether an open switch keeps a running clock, and so leads elsewhere at each moment. */
+    final boolean everyMoment;
+
+    /** The marked timed places, in the order of their clocks. */
+    final int[] clocks;
+
+    /** The enabled spontaneous transitions. Under single firing, an instant shape lists none. */
+    final int[] starters;
+
+    /** See {@link org.reachline.symbolic.marking.MarkingCodec#clockHash}. */
+    final int clockHash;
+
+    /** Is false if in each of its states a transition falls due, or no time passes. */
+    final boolean mayRest;
+
+    final boolean hasAnytime;
+
+    /** The marked places that are timed in this or another configuration, ascending. */
+    private final int[] marked;
+
+    Shape(int id, Net net, int header, int[] marked, int[] clocks, int[] starters, int clockHash) {
+        this.id = id;
+        this.marked = marked;
+        this.clocks = clocks;
+        this.starters = starters;
+        this.clockHash = clockHash;
+        configuration = header >>> Shapes.FLAG_BITS;
+        instant = (header & Shapes.INSTANT) != 0;
+        everyMoment = (header & Shapes.EVERY_MOMENT) != 0;
+        boolean allMayPass = !instant;
+        boolean anyAnytime = false;
+        for (int starter : starters) {
+            boolean closes = net.anytime(starter);
+            for (Take take : net.timedTakes(starter)) {
+                closes |= take.hasDeadline();
+            }
+            allMayPass &= closes;
+            anyAnytime |= net.anytime(starter);
+        }
+        mayRest = allMayPass;
+        hasAnytime = anyAnytime;
+    }
+
+    /** The place is timed here, or is kept as a timed one. */
+    boolean isMarked(int place) {
+        return Arrays.binarySearch(marked, place) >= 0;
+    }
+}

@@ -1,0 +1,70 @@
+package org.reachline.symbolic;
+
+import org.reachline.clocks.Prefetch;
+
+/**
+ * A few markings, each with a set of its clock values, that are worked on together. Going through them a stage at a time
+ * lets their waits for memory overlap. One thread uses it at a time.
+ */
+public final class StateSets {
+    public static final int CAPACITY = Prefetch.AT_ONCE;
+
+    /** The words of each marking in turn. */
+    public final int[] markings;
+
+    /** Are not empty. See {@link LabelledSets}. */
+    public final int[] sets;
+
+    public final int words;
+    public int size;
+
+    // These are known once their moves have been found.
+    final Shape[] shapes;
+    final int[] openSwitches;
+    final int[] exits;
+
+    /** The moments that each set passes, or the empty set if they were not needed yet. They last until the sets are tidied. */
+    final int[] moments;
+
+    StateSets(int words, int capacity) {
+        this.words = words;
+        markings = new int[capacity * words];
+        sets = new int[capacity];
+        shapes = new Shape[capacity];
+        openSwitches = new int[capacity];
+        exits = new int[capacity];
+        moments = new int[capacity];
+    }
+
+    public int capacity() {
+        return sets.length;
+    }
+
+    /** Adds the marking whose words begin at {@code at}. */
+    public void add(int[] source, int at, int set) {
+        for (int word = 0; word < words; word++) {
+            markings[size * words + word] = source[at + word];
+        }
+        sets[size++] = set;
+    }
+
+    /** Its moves have been found. */
+    public int configuration(int index) {
+        return shapes[index].configuration;
+    }
+
+    /** See {@link org.reachline.symbolic.marking.MarkingCodec#clockHash}. Its moves have been found. */
+    public int clockHash(int index) {
+        return shapes[index].clockHash;
+    }
+
+    /** Returns how many switches out of the task are open. Its moves have been found. */
+    public int exits(int index) {
+        return exits[index];
+    }
+
+    /** Whether a switch inside the task is open. Its moves have been found. */
+    public boolean switchesInside(int index) {
+        return openSwitches[index] > exits[index];
+    }
+}

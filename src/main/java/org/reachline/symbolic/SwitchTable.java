@@ -1,0 +1,73 @@
+package org.reachline.symbolic;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.model.Switch;
+import org.reachline.semantics.Net;
+import org.reachline.symbolic.marking.Condition;
+import org.reachline.symbolic.marking.Field;
+import org.reachline.symbolic.marking.MarkingCodec;
+
+/** One switch, on packed markings. Immutable. */
+final class SwitchTable {
+    final Condition guard;
+    final boolean urgent;
+    final boolean leadsOutside;
+    private final MarkingCodec codec;
+    private final int effect;
+
+    /** The bits of a shape's key for the places whose clocks it keeps. */
+    private final int[] keptClocks;
+
+    /** The target's declared marking, without the kept fields. */
+    private final int[] declared;
+
+    /** Each kept field in the source, and then in the target. Both have the same values. */
+    private final Field[] kept;
+
+    SwitchTable(MarkingCodec codec, int index, Shapes shapes, Effects effects) {
+        this.codec = codec;
+        Switch change = codec.nets().switchAt(index);
+        Net net = codec.nets().get(change.source());
+        guard = Condition.of(change.guard(), codec.fields(change.source()));
+        urgent = change.urgent();
+        leadsOutside = change.target() == Switch.OUTSIDE;
+        effect = effects.ofSwitch(index);
+        keptClocks = shapes.maskOf(change.kept().stream()
+                .filter(place -> place.keepsClock() && net.stop(place.source()) > 0)
+                .mapToInt(Switch.KeptPlace::source));
+        declared = leadsOutside
+                ? new int[0]
+                : codec.pack(
+                        change.target(), codec.nets().declared(change.target()).marking());
+        List<Field> pairs = new ArrayList<>();
+        for (Switch.KeptPlace place : change.kept()) {
+            Field target = codec.fields(change.target()).of(place.target());
+            if (target.places[0] == place.target()) {
+                pairs.addAll(List.of(codec.fields(change.source()).of(place.source()), target));
+                declared[target.word] &= ~(target.mask << target.shift);
+            }
+        }
+        kept = pairs.toArray(Field[]::new);
+    }
+
+    /** Whether it keeps a running clock of the shape whose key begins at {@code at}. */
+    boolean keepsClock(int[] keys, int at) {
+        int common = 0;
+        for (int word = 1; word < keptClocks.length; word++) {
+            common |= keys[at + word] & keptClocks[word];
+        }
+        return common != 0;
+    }
+
+    /** It is open in the source, and stays inside the task. */
+    void addMove(StateSets from, int source, Moves moves) {
+        int at = moves.add(source, effect, Moves.SWITCH, 0);
+        System.arraycopy(declared, 0, moves.targets, at, declared.length);
+        for (int index = 0; index < kept.length; index += 2) {
+            Field target = kept[index + 1];
+            moves.targets[at + target.word] |= kept[index].valueIn(from.markings, source * from.words) << target.shift;
+        }
+        moves.clockHashes[moves.size - 1] = codec.clockHash(moves.targets, at);
+    }
+}

@@ -1,0 +1,199 @@
+package org.reachline.symbolic.marking;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.State;
+import org.reachline.model.Transition;
+import org.reachline.semantics.Nets;
+
+/**
+ * Packs a task's markings into a fixed number of ints, called words. The lowest bits hold the configuration, and the rest
+ * its {@link Field}s. Equal markings have equal words in every process. Immutable.
+ *
+ * <p>Every reachable marking fits, except that the widths of counters are guesses. A search that outgrows one starts again
+ * with a codec of a higher <i>generosity</i>.
+ */
+public final class MarkingCodec {
+    /** The generosity at which a counter holds every number of tokens that a place may have. */
+    public static final int WIDEST = 3;
+
+    private final Nets nets;
+    private final PlaceOrder order;
+    private final int generosity;
+    private final int configurationMask;
+    private final Fields[] fields;
+    private final int words;
+
+    public MarkingCodec(Nets nets, int generosity) {
+        this.nets = nets;
+        this.generosity = generosity;
+        order = new PlaceOrder(nets);
+        int configurationBits = Fields.bitsFor(nets.size() - 1);
+        configurationMask = (1 << configurationBits) - 1;
+        List<List<Component>> components = new ArrayList<>();
+        IntStream.range(0, nets.size()).forEach(_ -> components.add(new ArrayList<>()));
+        for (Component component : Component.findAll(nets, order)) {
+            component
+                    .places()
+                    .keySet()
+                    .forEach(configuration -> components.get(configuration).add(component));
+        }
+        long[] largest = largestNumbers();
+        fields = new Fields[nets.size()];
+        Arrays.setAll(
+                fields,
+                configuration -> new Fields(
+                        nets.get(configuration),
+                        configuration,
+                        order,
+                        components.get(configuration),
+                        configurationBits,
+                        (placeClass, seemsSafe) -> counterBits(largest[placeClass], seemsSafe)));
+        words = Arrays.stream(fields).mapToInt(Fields::words).max().orElseThrow();
+    }
+
+    /** Returns a place that a transition changes, or -1 if there is none. All those are of one component. */
+    public static int homeOf(Transition transition) {
+        return !transition.takes().isEmpty()
+                ? transition.takes().getFirst().place()
+                : transition.puts().isEmpty()
+                        ? -1
+                        : transition.puts().getFirst().place();
+    }
+
+    public Nets nets() {
+        return nets;
+    }
+
+    public PlaceOrder order() {
+        return order;
+    }
+
+    public int generosity() {
+        return generosity;
+    }
+
+    public int words() {
+        return words;
+    }
+
+    public Fields fields(int configuration) {
+        return fields[configuration];
+    }
+
+    /** The marking's words begin at {@code at}. */
+    public int configurationOf(int[] markings, int at) {
+        return markings[at] & configurationMask;
+    }
+
+    /** The tokens fit. */
+    public int[] pack(int configuration, int[] tokens) {
+        int[] marking = new int[words];
+        marking[0] = configuration;
+        for (Field field : fields[configuration].all()) {
+            marking[field.word] |= field.valueOf(place -> tokens[place]) << field.shift;
+        }
+        return marking;
+    }
+
+    /** Returns the tokens of each place. */
+    public int[] unpackTokens(int[] markings, int at) {
+        int configuration = configurationOf(markings, at);
+        int[] tokens = new int[nets.get(configuration).placeCount()];
+        for (Field field : fields[configuration].all()) {
+            int value = field.valueIn(markings, at);
+            for (int index = 0; index < field.places.length; index++) {
+                tokens[field.places[index]] = field.tokens(value, index);
+            }
+        }
+        return tokens;
+    }
+
+    /** Returns the marking with all clocks at 0. */
+    public State unpack(int[] markings, int at) {
+        int[] tokens = unpackTokens(markings, at);
+        return new State(configurationOf(markings, at), tokens, new long[tokens.length]);
+    }
+
+    public boolean hasCounters() {
+        return Arrays.stream(fields).anyMatch(own -> own.counters().length > 0);
+    }
+
+    /** Returns a counter that a step has filled beyond its width, if there is one. */
+    public @Nullable Field overflowing(int[] markings, int at) {
+        for (Field counter : fields[configurationOf(markings, at)].counters()) {
+            if ((markings[at + counter.word] & counter.overflowBit()) != 0) {
+                return counter;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the next generosity at which a counter is wider. Some counter can still grow. */
+    public int nextGenerosity() {
+        int narrowest = Arrays.stream(fields)
+                .flatMap(own -> Arrays.stream(own.counters()))
+                .mapToInt(counter -> Integer.bitCount(counter.mask))
+                .min()
+                .orElseThrow();
+        int next = generosity + 1;
+        while (leastBits(next) <= narrowest) {
+            next++;
+        }
+        return next;
+    }
+
+    /** Returns a hash of which timed places are marked. See {@link Fields#clockHash}. */
+    public int clockHash(int[] markings, int at) {
+        return fields[configurationOf(markings, at)].clockHash(markings, at);
+    }
+
+    /** Returns a hash of the whole marking, whose high bits are the best. */
+    public long hash(int[] markings, int at) {
+        long hash = markings[at] * 0x9E3779B97F4A7C15L;
+        for (int word = 1; word < words; word++) {
+            hash = (Long.rotateLeft(hash, 32) + markings[at + word]) * 0x9E3779B97F4A7C15L;
+        }
+        return (hash ^ hash >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L;
+    }
+
+    /** Returns, for each class of places, the largest number that the model names for it. */
+    private long[] largestNumbers() {
+        long[] largest = new long[order.classLimit()];
+        for (int index = 0; index < nets.size(); index++) {
+            int configuration = index;
+            Numbers numbers = (place, number) -> {
+                if (place != Transition.Test.NO_PLACE) {
+                    int placeClass = order.classOf(configuration, place);
+                    largest[placeClass] = Math.max(largest[placeClass], number);
+                }
+            };
+            int[] declared = nets.declared(configuration).marking();
+            IntStream.range(0, declared.length).forEach(place -> numbers.name(place, declared[place]));
+            for (Transition transition : nets.get(configuration).configuration().transitions()) {
+                transition.takes().forEach(take -> numbers.name(take.place(), take.weight()));
+                transition.puts().forEach(put -> numbers.name(put.place(), put.weight()));
+                transition.tests().forEach(test -> numbers.name(test.place(), test.threshold()));
+            }
+        }
+        return largest;
+    }
+
+    private interface Numbers {
+        void name(int place, int number);
+    }
+
+    private int counterBits(long largestNumber, boolean seemsSafe) {
+        if (generosity == 0 && seemsSafe && largestNumber <= 1) {
+            return 1;
+        }
+        return Math.clamp(Fields.bitsFor(2 * largestNumber), leastBits(generosity), Integer.SIZE - 1);
+    }
+
+    private static int leastBits(int generosity) {
+        return (Byte.SIZE << Math.max(0, generosity - 1)) - 1;
+    }
+}

@@ -24,9 +24,9 @@ record SourceFile(String name, byte[] stored) {
                 .lookingAt();
     }
 
-    /** Returns at most this many bytes of the content. */
+    /** Returns at most this many bytes of the content, which must not be changed. */
     byte[] firstBytes(int count) {
-        return read(content -> content.readNBytes(count));
+        return stored.length <= count && !isGzipped() ? stored : read(content -> content.readNBytes(count));
     }
 
     /** Returns the length of the content, counting no further than {@code most}. */

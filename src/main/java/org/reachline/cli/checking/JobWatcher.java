@@ -30,7 +30,9 @@ public final class JobWatcher implements AutoCloseable {
     private static final Duration TURN = Duration.ofMillis(500);
 
     /** Lets results gather, since a request costs a member more than a result does. */
-    private static final Duration BETWEEN_REQUESTS = Duration.ofMillis(50);
+    private static final Duration PAUSE_PER_JOB = Duration.ofMillis(1);
+
+    private static final int MOST_JOBS_PAUSED_FOR = 200;
 
     private record Watch(CompletableFuture<Result> result, AtomicReference<Progress> progress) {}
 
@@ -91,7 +93,7 @@ public final class JobWatcher implements AutoCloseable {
                 JobUpdates updates = client.updates(List.copyOf(asked.keySet()), TURN, withProgress);
                 asked.forEach((job, watch) -> update(job, watch, updates));
                 updates.unknown().forEach(job -> end(job, () -> unknown(job)));
-                Uninterruptibles.sleepUninterruptibly(BETWEEN_REQUESTS);
+                Uninterruptibles.sleepUninterruptibly(PAUSE_PER_JOB.multipliedBy(Math.min(asked.size(), MOST_JOBS_PAUSED_FOR)));
             } catch (RuntimeException | Error failure) {
                 asked.keySet()
                         .forEach(job -> end(job, () -> {

@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.reachline.cli.checking.JobWatcher;
-import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.Reporting;
@@ -44,10 +42,14 @@ final class ResultCommand implements Callable<Integer> {
         try (ClusterClient client = connection.open();
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs = selection.resolve(ids, client);
-            Function<String, Ticket> ask =
-                    job -> wait ? watcher.await(CompletableFuture.completedFuture(job)) : watcher.peek(job);
             return reporting.report(
-                    spec.commandLine(), () -> jobs.stream().map(ask).toList());
+                    spec.commandLine(),
+                    () -> wait
+                            ? jobs.stream()
+                                    .map(CompletableFuture::completedFuture)
+                                    .map(watcher::await)
+                                    .toList()
+                            : watcher.peek(jobs));
         }
     }
 }

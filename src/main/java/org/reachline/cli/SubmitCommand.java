@@ -5,8 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.checking.Revisions;
@@ -63,14 +61,10 @@ final class SubmitCommand implements Callable<Integer> {
         }
     }
 
-    /** A model with a mistake still becomes a job, so that the night's results show it. */
     private static CompletableFuture<Result> submit(Submitter submitter, Path model) {
-        AtomicReference<ModelException> mistake = new AtomicReference<>();
         return submitter
-                .submit(model, file -> read(file, mistake::set))
-                .thenApply(job -> mistake.get() == null
-                        ? new Result.Pending(model.toString(), job, Status.QUEUED, Progress.NONE)
-                        : Failures.asResult(model, job, mistake.get()))
+                .submit(model)
+                .thenApplyAsync(submitted -> receipt(model, submitted), submitter.afterwards())
                 .exceptionally(failure -> Failures.asResult(model, "", failure));
     }
 
@@ -89,13 +83,12 @@ final class SubmitCommand implements Callable<Integer> {
     }
 
     /** Nobody waits for the result, so a mistake is also told now. */
-    private static Sources read(Path model, Consumer<ModelException> mistakes) {
-        Sources sources = Sources.collectUpToFault(model);
+    private static Result receipt(Path model, Submitter.Submitted submitted) {
         try {
-            var _ = ModelReader.parse(sources);
+            var _ = ModelReader.parse(submitted.sources().unpack());
+            return new Result.Pending(model.toString(), submitted.job(), Status.QUEUED, Progress.NONE);
         } catch (ModelException mistake) {
-            mistakes.accept(mistake);
+            return Failures.asResult(model, submitted.job(), mistake);
         }
-        return sources;
     }
 }

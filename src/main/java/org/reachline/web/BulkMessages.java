@@ -16,6 +16,9 @@ final class BulkMessages {
     static final String JOBS = ApiRoutes.ROOT + "/bulk/1/jobs";
     static final String UPDATES = ApiRoutes.ROOT + "/bulk/1/updates";
 
+    /** With a slash and an id, it names the {@link PackedSources} of a job. */
+    static final String SOURCES = ApiRoutes.ROOT + "/bulk/1/sources";
+
     /** The most jobs in one upload. */
     static final int MAX_JOBS = 64;
 

@@ -31,6 +31,10 @@ final class BulkRoutes {
     void addTo(RoutesConfig routes) {
         routes.post(BulkMessages.JOBS, context -> reply(context, uploads.receive(context, this::submit)));
         routes.post(BulkMessages.UPDATES, context -> reply(context, uploads.receive(context, this::watch)));
+        routes.get(
+                BulkMessages.SOURCES + "/{job}",
+                context -> reply(
+                        context, jobs.spec(context.pathParam("job")).join().sources()));
     }
 
     /** If the cluster is unavailable for one job, the whole request fails. All of it is safe to repeat. */

@@ -19,11 +19,12 @@ import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
-import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.language.Sources;
 import org.reachline.report.Json;
 import org.reachline.store.Cbor;
@@ -37,6 +38,8 @@ import org.reachline.transport.Peer;
  * RefusedException} if the secret is wrong. A call that names a job may throw {@link UnknownJobException}.
  */
 public final class ClusterClient implements AutoCloseable {
+    private static final String JOBS = ApiRoutes.ROOT + "/jobs";
+
     private final Failover members;
     private final JobUploads uploads;
 
@@ -61,11 +64,11 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /**
-     * Packs a job on this thread, and completes with its id once it is durable. However often the request is repeated,
-     * its key makes it one job.
+     * Completes with a job's id once it is durable, and blocks while the uploads are far behind. However often the
+     * request is repeated, its key makes it one job.
      */
-    public CompletableFuture<String> submit(Submission submission) {
-        return uploads.submit(submission);
+    public CompletableFuture<String> submit(JobSpec job) {
+        return uploads.submit(job);
     }
 
     /** Waits at most this long until one of at most {@link JobUpdates#MAX_JOBS} jobs has ended or is not known. */
@@ -87,24 +90,23 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Waits for a job to end, for at most these whole seconds. */
     public Result result(String job, Duration wait) {
-        return onJob(job, "?wait=" + wait.toSeconds(), null, wait, Result.class);
+        return Json.readReply(onJob(JOBS, job, "?wait=" + wait.toSeconds(), null, wait), Result.class);
     }
 
     public Result cancel(String job) {
-        return onJob(job, "/cancel", new byte[0], Duration.ZERO, Result.class);
+        return Json.readReply(onJob(JOBS, job, "/cancel", new byte[0], Duration.ZERO), Result.class);
     }
 
     public Sources sources(String job) {
-        return onJob(job, "/sources", null, Duration.ZERO, Sources.class);
+        return Cbor.read(onJob(BulkMessages.SOURCES, job, "", null, Duration.ZERO), PackedSources.class)
+                .unpack();
     }
 
     /** Lists jobs, newest first, in as many requests as the query's limit takes. */
     public List<JobSummary> jobs(JobQuery query) {
         List<JobSummary> jobs = new ArrayList<>();
         for (JobQuery rest = query; rest != null; ) {
-            JobPage page = read(
-                    members.send(ApiRoutes.ROOT + "/jobs?" + JobQueries.write(rest), null, Duration.ZERO),
-                    JobPage.class);
+            JobPage page = read(members.send(JOBS + "?" + JobQueries.write(rest), null, Duration.ZERO), JobPage.class);
             jobs.addAll(page.jobs());
             rest = rest.rest(page).orElse(null);
         }
@@ -121,15 +123,15 @@ public final class ClusterClient implements AutoCloseable {
         members.close();
     }
 
-    private <T> T onJob(String job, String suffix, byte @Nullable [] body, Duration wait, Class<T> type) {
+    private byte[] onJob(String prefix, String job, String suffix, byte @Nullable [] body, Duration wait) {
         if (!job.matches("[\\w-]{1,200}")) {
             throw new UnknownJobException(job);
         }
-        HttpResponse<byte[]> response = members.send(ApiRoutes.ROOT + "/jobs/" + job + suffix, body, wait);
+        HttpResponse<byte[]> response = members.send(prefix + "/" + job + suffix, body, wait);
         if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
             throw new UnknownJobException(job);
         }
-        return read(response, type);
+        return body(response);
     }
 
     static <T> T readBulk(HttpResponse<byte[]> response, Class<T> type) {

@@ -6,16 +6,13 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.protocol.SourcePacker;
 import org.reachline.concurrent.ThreadPools;
 
 /**
- * Submits jobs in about the order given. Callers pack them, and one thread uploads together all that were packed while
- * it waited for its last reply. Thread-safe.
+ * Submits jobs in about the order given. One thread uploads together all that came while it waited for its last reply. Thread-safe.
  */
 final class JobUploads implements AutoCloseable {
     /** An upload takes no further job once its files have this size, so it stays within what a member receives. */
@@ -23,7 +20,6 @@ final class JobUploads implements AutoCloseable {
 
     record Pending(JobSpec spec, CompletableFuture<String> id) {}
 
-    private final SourcePacker packer = new SourcePacker();
     private final BlockingQueue<Pending> packed = new ArrayBlockingQueue<>(BulkMessages.MAX_JOBS);
     private final ExecutorService sender = ThreadPools.queueing("upload-", 1);
     private final JobUploader uploader;
@@ -33,10 +29,10 @@ final class JobUploads implements AutoCloseable {
     }
 
     /** Blocks while the uploads are far behind. */
-    CompletableFuture<String> submit(Submission submission) {
-        Pending job = new Pending(JobSpec.of(submission, packer), new CompletableFuture<>());
+    CompletableFuture<String> submit(JobSpec spec) {
+        Pending job = new Pending(spec, new CompletableFuture<>());
         try {
-            job.spec().sources().requireFits();
+            spec.sources().requireFits();
             packed.put(job);
             sender.execute(this::uploadNext);
         } catch (TooLargeException e) {

@@ -67,7 +67,7 @@ class ClusterClientTest {
         try (ServerSocket paused = listen();
                 ClusterClient client = client(
                         CREDENTIALS, System::nanoTime, closedPort(), paused.getLocalPort(), cutOffPort, healthyPort)) {
-            assertThat(client.submit(SUBMISSION).join()).isEqualTo("key");
+            assertThat(client.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
         }
         assertThat(cutOff.submissions).isEqualTo(healthy.submissions).containsExactly(Map.entry("key", SUBMISSION));
     }
@@ -81,7 +81,7 @@ class ClusterClientTest {
                 List<Submission> night = IntStream.range(first, first + 100)
                         .mapToObj(ClusterClientTest::revision)
                         .toList();
-                night.stream().map(client::submit).toList().forEach(CompletableFuture::join);
+                night.stream().map(JobSpec::of).map(client::submit).toList().forEach(CompletableFuture::join);
                 assertThat(jobs.submissions.values()).containsAll(night);
             }
         }
@@ -95,9 +95,11 @@ class ClusterClientTest {
     void sendsPartsAgainThatTheCatalogHasForgotten() throws IOException {
         FakeJobs jobs = new FakeJobs();
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
-            client.submit(revision(1)).join();
+            client.submit(JobSpec.of(revision(1))).join();
             jobs.parts.clear();
-            assertThat(jobs.submissions.get(client.submit(revision(2)).join())).isEqualTo(revision(2));
+            assertThat(jobs.submissions.get(
+                            client.submit(JobSpec.of(revision(2))).join()))
+                    .isEqualTo(revision(2));
         }
     }
 
@@ -109,7 +111,7 @@ class ClusterClientTest {
             return CompletableFuture.failedFuture(new UnavailableException("the leader does not answer"));
         };
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
-            assertThat(client.submit(revision(1)).join()).isEqualTo("r1");
+            assertThat(client.submit(JobSpec.of(revision(1))).join()).isEqualTo("r1");
         }
         assertThat(jobs.receivedBytes).isEqualTo(JobSpec.of(revision(1)).size());
     }
@@ -122,7 +124,7 @@ class ClusterClientTest {
                 : CompletableFuture.completedFuture(key);
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
             assertThat(IntStream.range(1, 6)
-                            .mapToObj(number -> client.submit(revision(number)))
+                            .mapToObj(number -> client.submit(JobSpec.of(revision(number))))
                             .toList())
                     .map(id -> id.exceptionally(Throwable::getMessage).join())
                     .containsExactly("r1", "r2", "no", "r4", "r5");
@@ -132,7 +134,7 @@ class ClusterClientTest {
     @Test
     void followsAJobToItsEnd() throws IOException {
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(new FakeJobs()))) {
-            String job = client.submit(SUBMISSION).join();
+            String job = client.submit(JobSpec.of(SUBMISSION)).join();
 
             assertThat(client.result(job, Duration.ZERO).status()).isEqualTo(Status.QUEUED);
             assertThat(client.sources(job)).isEqualTo(SUBMISSION.sources());
@@ -157,7 +159,7 @@ class ClusterClientTest {
 
         try (ClusterClient member = client(CREDENTIALS, System::nanoTime, port);
                 ClusterClient stranger = client(Credentials.generate(), System::nanoTime, port)) {
-            assertThatThrownBy(() -> member.submit(SUBMISSION).join())
+            assertThatThrownBy(() -> member.submit(JobSpec.of(SUBMISSION)).join())
                     .cause()
                     .isInstanceOf(RefusedException.class)
                     .hasMessage("the queue is full");
@@ -186,7 +188,7 @@ class ClusterClientTest {
                 key -> new CompletableFuture<String>().completeOnTimeout(key, 4, TimeUnit.SECONDS));
         try (ClusterClient client = client(
                 CREDENTIALS, System::nanoTime, serve(members.get(0)), serve(members.get(1)), serve(members.get(2)))) {
-            assertThat(client.submit(SUBMISSION).join()).isEqualTo("key");
+            assertThat(client.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
         }
     }
 
@@ -195,7 +197,8 @@ class ClusterClientTest {
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(new FakeJobs()))) {
             for (int job = 0; job < 9; job++) {
                 String owner = job == 4 ? "a" : "a&b +";
-                client.submit(new Submission("j" + job, owner, "m", SUBMISSION.sources(), CheckOptions.DEFAULT))
+                client.submit(JobSpec.of(
+                                new Submission("j" + job, owner, "m", SUBMISSION.sources(), CheckOptions.DEFAULT)))
                         .join();
             }
             client.cancel("j1");

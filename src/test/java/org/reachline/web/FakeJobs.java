@@ -130,8 +130,8 @@ final class FakeJobs implements JobService {
     }
 
     @Override
-    public CompletableFuture<Submission> submission(String job) {
-        return CompletableFuture.completedFuture(submissions.get(job));
+    public CompletableFuture<JobSpec> spec(String job) {
+        return CompletableFuture.completedFuture(JobSpec.of(submissions.get(job)));
     }
 
     @Override

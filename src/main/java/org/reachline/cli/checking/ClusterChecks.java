@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.exit.Failures;
 import org.reachline.cli.option.Connection;
+import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.web.ClusterClient;
@@ -27,13 +28,17 @@ final class ClusterChecks implements Checks {
 
     @Override
     public Ticket start(Path model) {
-        CompletableFuture<String> job = submitter.submit(model, Sources::collectUpToFault);
+        CompletableFuture<Submitter.Submitted> submitted = submitter.submit(model);
+        CompletableFuture<String> job = submitted.thenApply(Submitter.Submitted::job);
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()
                 .exceptionally(failure ->
                         Failures.asResult(model, job.exceptionally(_ -> "").join(), failure));
-        return new Ticket(result, ticket.progress(), ticket.model());
+        return new Ticket(
+                result,
+                ticket.progress(),
+                () -> ModelReader.read(submitted.join().sources().unpack()));
     }
 
     @Override

@@ -1,10 +1,15 @@
 package org.reachline.cli.checking;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,18 +52,22 @@ public final class JobWatcher implements AutoCloseable {
         this.client = client;
     }
 
-    /** Gets a job's result as it stands. */
-    public Ticket peek(String job) {
-        CompletableFuture<Result> result = CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return client.result(job, Duration.ZERO);
-                    } catch (UnknownJobException _) {
-                        return unknown(job);
-                    }
-                },
-                requests);
-        return new Ticket(result, () -> Progress.NONE, () -> model(job));
+    /** Gets the results of some jobs as they stand. Those that have ended come many in a reply. */
+    public List<Ticket> peek(List<String> jobs) {
+        Map<String, CompletableFuture<Result>> results = new HashMap<>();
+        for (List<String> some : Lists.partition(jobs, JobUpdates.MAX_JOBS)) {
+            List<String> rest = new ArrayList<>(some);
+            do {
+                client.updates(rest, Duration.ZERO, false)
+                        .ended()
+                        .forEach((job, packed) -> results.put(
+                                job, CompletableFuture.supplyAsync(() -> ClusterClient.decode(packed), decoders)));
+            } while (rest.removeIf(results::containsKey) && !rest.isEmpty());
+            rest.forEach(job -> results.put(job, CompletableFuture.supplyAsync(() -> ask(job), requests)));
+        }
+        return jobs.stream()
+                .map(job -> new Ticket(requireNonNull(results.get(job)), () -> Progress.NONE, () -> model(job)))
+                .toList();
     }
 
     /** Gets a job's final result, once its id is known. */
@@ -93,7 +102,8 @@ public final class JobWatcher implements AutoCloseable {
                 JobUpdates updates = client.updates(List.copyOf(asked.keySet()), TURN, withProgress);
                 asked.forEach((job, watch) -> update(job, watch, updates));
                 updates.unknown().forEach(job -> end(job, () -> unknown(job)));
-                Uninterruptibles.sleepUninterruptibly(PAUSE_PER_JOB.multipliedBy(Math.min(asked.size(), MOST_JOBS_PAUSED_FOR)));
+                Uninterruptibles.sleepUninterruptibly(
+                        PAUSE_PER_JOB.multipliedBy(Math.min(asked.size(), MOST_JOBS_PAUSED_FOR)));
             } catch (RuntimeException | Error failure) {
                 asked.keySet()
                         .forEach(job -> end(job, () -> {
@@ -118,6 +128,14 @@ public final class JobWatcher implements AutoCloseable {
         Watch watch = open.remove(job);
         if (watch != null) {
             var _ = watch.result().completeAsync(result, decoders);
+        }
+    }
+
+    private Result ask(String job) {
+        try {
+            return client.result(job, Duration.ZERO);
+        } catch (UnknownJobException _) {
+            return unknown(job);
         }
     }
 

@@ -4,10 +4,12 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.cluster.protocol.SourcePacker;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
@@ -18,8 +20,12 @@ public final class Submitter implements AutoCloseable {
     private final ClusterClient client;
     private final CheckOptions options;
     private final @Nullable Sources old;
+    private final SourcePacker packer = new SourcePacker();
     private final ExecutorService threads =
             ThreadPools.queueing("pack-", Runtime.getRuntime().availableProcessors());
+
+    /** A durable job and its files, which take little room since revisions share most of their parts. */
+    public record Submitted(String job, PackedSources sources) {}
 
     public Submitter(ClusterClient client, CheckOptions options, @Nullable Sources old) {
         this.old = old;
@@ -27,22 +33,25 @@ public final class Submitter implements AutoCloseable {
         this.options = options;
     }
 
-    /** Completes with the job's id once the job is durable. */
-    public CompletableFuture<String> submit(Path model, Function<Path, Sources> reader) {
-        return CompletableFuture.supplyAsync(
-                        () -> client.submit(new Submission(
-                                UUID.randomUUID().toString(),
-                                owner(),
-                                model.toString(),
-                                reader.apply(model).withAgainst(old),
-                                options)),
-                        threads)
-                .thenCompose(Function.identity());
+    /** A model with a mistake still becomes a job, so that the night's results show it. */
+    public CompletableFuture<Submitted> submit(Path model) {
+        return CompletableFuture.completedFuture(model).thenComposeAsync(this::packAndUpload, threads);
+    }
+
+    /** Returns an executor for work that is to wait until all models so far are on their way. */
+    public Executor afterwards() {
+        return threads;
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private CompletableFuture<Submitted> packAndUpload(Path model) {
+        PackedSources sources = packer.pack(Sources.collectUpToFault(model).withAgainst(old));
+        return client.submit(JobSpec.of(UUID.randomUUID().toString(), owner(), model.toString(), options, sources))
+                .thenApply(job -> new Submitted(job, sources));
     }
 
     private static String owner() {

@@ -11,7 +11,6 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.JobListing;
@@ -80,8 +79,8 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<Submission> submission(String job) {
-        return call(new Request.GetSpec(job), JobSpec.class).thenApply(JobSpec::unpack);
+    public CompletableFuture<JobSpec> spec(String job) {
+        return call(new Request.GetSpec(job), JobSpec.class);
     }
 
     @Override

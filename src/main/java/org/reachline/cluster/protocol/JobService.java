@@ -49,7 +49,11 @@ public interface JobService {
     CompletableFuture<JobPage> jobs(JobQuery query);
 
     /** Returns a job as it was submitted. */
-    CompletableFuture<Submission> submission(String job);
+    CompletableFuture<JobSpec> spec(String job);
+
+    default CompletableFuture<Submission> submission(String job) {
+        return spec(job).thenApply(JobSpec::unpack);
+    }
 
     CompletableFuture<ClusterStatus> status();
 

@@ -17,16 +17,12 @@ public record JobSpec(String id, String key, String owner, String model, CheckOp
     private static final int LONGEST_LABEL = 4_096;
 
     public static JobSpec of(Submission submission) {
-        return of(submission, new SourcePacker());
-    }
-
-    public static JobSpec of(Submission submission, SourcePacker packer) {
         return of(
                 submission.key(),
                 submission.owner(),
                 submission.model(),
                 submission.options(),
-                packer.pack(submission.sources()));
+                PackedSources.of(submission.sources()));
     }
 
     /**

@@ -31,7 +31,7 @@ public record ClusterStatus(
         }
     }
 
-    /** A node that this leader has given up within the last day, and that has not come back. */
+    /** A node that was given up within the last day, and that has not come back. */
     public record LostNode(Peer peer, long lostMillis) {}
 
     /** How many jobs and tasks are at each stage. Ended jobs count for as long as they are kept. */

@@ -9,7 +9,7 @@ import org.reachline.cluster.protocol.JobSpec;
 /** Decides whether there is room for one more job. Nothing is ever deleted to make room. For one thread. */
 final class Admission {
     /** Stays free for the results of the jobs under way, and for a snapshot, without which no space is given back. */
-    private static final long RESERVED_DISK_BYTES = 48 << 20;
+    static final long RESERVED_DISK_BYTES = 48 << 20;
 
     private final Catalog.Lead lead;
     private final LedgerLimits limits;

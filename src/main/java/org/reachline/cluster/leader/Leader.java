@@ -12,6 +12,7 @@ import org.reachline.catalog.Catalog;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
@@ -34,6 +35,7 @@ public final class Leader {
     private final Lead lead;
 
     private final Scheduler scheduler;
+    private final LostNodes lost;
     private final Sessions sessions;
     private final Desk desk;
     private long housekeepingAtMillis;
@@ -51,7 +53,7 @@ public final class Leader {
                 self, catalog.term(), catalogMembers, environment, jobs, new CheckpointLedger(catalog), meters);
 
         this.scheduler = new Scheduler(lead);
-        LostNodes lost = new LostNodes(environment);
+        this.lost = new LostNodes(environment, new NodeLedger(catalog));
         this.sessions = new Sessions(lead, scheduler, lost);
         this.desk = new Desk(lead, catalog, scheduler, lost, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();
@@ -87,6 +89,9 @@ public final class Leader {
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             lead.jobs().forgetOldJobs();
+            if (scheduler.settled()) {
+                lost.review();
+            }
             // Store nodes that were chosen from the first workers to return would hold little of the store.
             if (scheduler.settled() || sessions.metNewProcess()) {
                 sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes()));

@@ -167,7 +167,7 @@ final class Sessions {
         }
         Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
         Session session = new Session(hello.peer(), number, sender, environment.nowMillis());
-        lost.remove(node);
+        lost.joined(hello.peer());
         latestByNode.put(node, number);
         byNumber.put(number, session);
         directory.ifPresent(known -> send(session, known));

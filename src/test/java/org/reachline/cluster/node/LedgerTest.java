@@ -50,7 +50,7 @@ class LedgerTest {
     private static List<String> kinds(Simulation cluster) {
         return cluster.catalog.durable.keySet().stream()
                 .map(key -> key.substring(0, key.indexOf('/')))
-                .filter(kind -> !kind.equals("clock"))
+                .filter(kind -> !kind.equals("clock") && !kind.equals("nodes"))
                 .toList();
     }
 }

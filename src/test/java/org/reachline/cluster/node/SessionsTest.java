@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.RefusedException;
@@ -123,6 +125,24 @@ class SessionsTest {
         worker.restart();
         cluster.time.pass(10_000);
         assertThat(status(cluster).lost()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000})
+    void aKilledWorkerIsStillListedUnderTheNextLeader(int millisBetween) {
+        Simulation cluster = Simulation.settled(5);
+        cluster.time.pass(5_000);
+        SimulatedNode worker = cluster.nodes.getLast();
+        SimulatedNode leader = cluster.node(cluster.catalog.leader());
+
+        worker.crash();
+        cluster.time.pass(millisBetween);
+        leader.crash();
+        cluster.time.pass(30_000);
+
+        assertThat(status(cluster).lost())
+                .extracting(ClusterStatus.LostNode::peer)
+                .containsExactlyInAnyOrder(worker.peer, leader.peer);
     }
 
     @Test

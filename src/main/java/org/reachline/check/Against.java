@@ -5,13 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.reachline.language.Edits;
+import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.warning.Warning;
 
 /**
  * How a revision compares with an old model. The lists of findings are sorted.
@@ -20,6 +25,8 @@ import org.reachline.language.Sources;
  * @param edits see {@link Edits#descriptions}
  * @param fresh the findings that the old model is not known to have
  * @param fixed the old model's findings that the revision is known not to have
+ * @param unchecked the old model's findings that the result says nothing about
+ * @param newWarnings the warnings that the old model is not known to have, each with only its new subjects
  * @param error says why the old model has no verdict, so that a finding may be older than it looks
  */
 @JsonPropertyOrder({"modules", "edits", "new", "known", "fixed"})
@@ -29,28 +36,91 @@ public record Against(
         @JsonProperty("new") List<String> fresh,
         List<String> known,
         List<String> fixed,
+        List<String> unchecked,
+        List<Warning> newWarnings,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
+    /** Whether the revision has broken anything. */
+    public enum Verdict {
+        NOTHING_NEW,
+        NEW,
+        /** Its findings may be old ones, its check ended early, or findings of the old model are unchecked. */
+        UNSURE
+    }
+
+    /** Results that an earlier release stored lack the last two lists. */
+    public Against {
+        unchecked = Objects.requireNonNullElse(unchecked, List.of());
+        newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
+    }
+
+    /** Returns what the comparison shows, given the status of its result. */
+    public Verdict verdict(Status status) {
+        if (!fresh.isEmpty()) {
+            return error == null ? Verdict.NEW : Verdict.UNSURE;
+        }
+        return status == Status.COMPLETE && unchecked.isEmpty() ? Verdict.NOTHING_NEW : Verdict.UNSURE;
+    }
+
+    /** Results that an earlier release stored list a property by its name alone. */
+    public boolean isNew(Finding finding) {
+        return Collections.binarySearch(fresh, finding.name()) >= 0
+                || (finding.isCalled(finding.rule()) && Collections.binarySearch(fresh, finding.rule()) >= 0);
+    }
+
     /** Whether a result is of a valid model, whose check has ended by itself. */
     public static boolean appliesTo(Result result) {
         return result.status() == Status.COMPLETE
                 || result.status() == Status.STOPPED
-                || !Findings.of(result).isEmpty();
+                || result.status() == Status.FAILED;
     }
 
     /** Adds the comparison to a result that it {@link #appliesTo}. The old model's files are among the sources. */
     public static Result add(Result result, Result old, Sources sources) {
-        Set<String> now = new TreeSet<>(Findings.of(result));
-        Set<String> before = new TreeSet<>(Findings.of(old));
+        Set<Finding> now = Set.copyOf(Findings.of(result));
+        Set<Finding> before = Set.copyOf(Findings.of(old));
+        Set<Finding> gone = Sets.difference(before, now);
+        Set<Finding> fixed = result instanceof Result.Complete complete
+                ? Set.copyOf(Sets.filter(gone, new Coverage(complete, old, () -> ModelReader.parse(sources))::rulesOut))
+                : Set.of();
         Edits edits = old.status() == Status.INVALID
                 ? new Edits(List.of(), List.of())
                 : Edits.between(requireNonNull(sources.against()), sources);
         Against against = new Against(
                 edits.modules(),
                 edits.descriptions(),
-                List.copyOf(Sets.difference(now, before)),
-                List.copyOf(Sets.intersection(now, before)),
-                result instanceof Result.Complete ? List.copyOf(Sets.difference(before, now)) : List.of(),
+                names(Sets.difference(now, before)),
+                names(Sets.intersection(now, before)),
+                names(fixed),
+                names(Sets.difference(gone, fixed)),
+                newAmong(warnings(result), warnings(old)),
                 old instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null);
+        return against.addedTo(result);
+    }
+
+    private static List<String> names(Set<Finding> findings) {
+        return findings.stream().map(Finding::name).sorted().toList();
+    }
+
+    private static List<Warning> warnings(Result result) {
+        return result instanceof Result.Complete complete ? complete.warnings() : List.of();
+    }
+
+    private static List<Warning> newAmong(List<Warning> warnings, List<Warning> old) {
+        SetMultimap<Warning.Kind, Warning.Subject> known = HashMultimap.create();
+        old.forEach(warning -> known.putAll(warning.kind(), warning.subjects()));
+        return warnings.stream()
+                .map(warning -> new Warning(
+                        warning.kind(),
+                        warning.location(),
+                        warning.message(),
+                        warning.subjects().stream()
+                                .filter(subject -> !known.containsEntry(warning.kind(), subject))
+                                .toList()))
+                .filter(warning -> !warning.subjects().isEmpty())
+                .toList();
+    }
+
+    private Result addedTo(Result result) {
         return switch (result) {
             case Result.Complete it ->
                 new Result.Complete(
@@ -63,10 +133,10 @@ public record Against(
                         it.properties(),
                         it.warnings(),
                         it.work(),
-                        against);
-            case Result.Stopped it -> new Result.Stopped(it.model(), it.job(), it.counterexample(), it.work(), against);
+                        this);
+            case Result.Stopped it -> new Result.Stopped(it.model(), it.job(), it.counterexample(), it.work(), this);
             case Result.Unanswered it ->
-                new Result.Unanswered(it.model(), it.job(), it.status(), it.error(), it.counterexamples(), against);
+                new Result.Unanswered(it.model(), it.job(), it.status(), it.error(), it.counterexamples(), this);
             case Result.Pending it -> it;
         };
     }

@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One configuration's share of the state graph, and its verdicts.
  *
  * @param edges null where composition cannot give them
+ * @param deadlockAllowed whether it has a deadlock that the model calls a planned end, which is no finding
  * @param violated the names of the violated invariants, sorted
  */
 public record ConfigurationResult(
@@ -15,6 +17,14 @@ public record ConfigurationResult(
         BigInteger states,
         @Nullable BigInteger edges,
         boolean deadlock,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean deadlockAllowed,
         List<String> violated,
         List<Counterexample> counterexamples,
-        Reuse reuse) {}
+        Reuse reuse) {
+    /** Returns the counterexamples, without that of a planned end. */
+    public List<Counterexample> findings() {
+        return counterexamples.stream()
+                .filter(found -> !deadlockAllowed || found.kind() != Counterexample.Kind.DEADLOCK)
+                .toList();
+    }
+}

@@ -1,34 +1,26 @@
 package org.reachline.check;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.stream.Stream;
 
-/** Names what a check has found: {@code deadlock in CONFIGURATION}, {@code CONFIGURATION.INVARIANT} or a property's name. */
+/** Lists what a check has found. */
 public final class Findings {
     private Findings() {}
 
-    public static String name(Counterexample found) {
-        return switch (found.kind()) {
-            case DEADLOCK -> "deadlock in " + found.configuration();
-            case INVARIANT -> found.configuration() + "." + found.invariant();
-            case PROPERTY -> requireNonNull(found.property());
-        };
-    }
-
     /** Returns the findings in the result's order. Only a complete result is sure to have all of its model's. */
-    public static SequencedSet<String> of(Result result) {
-        SequencedSet<String> names = new LinkedHashSet<>();
-        counterexamples(result).forEach(found -> names.add(name(found)));
-        if (result instanceof Result.Complete complete) {
-            complete.failedProperties().forEach(property -> names.add(property.name()));
+    public static List<Finding> of(Result result) {
+        if (!(result instanceof Result.Complete complete)) {
+            return counterexamples(result).stream().map(Finding::of).toList();
         }
-        return names;
+        return Stream.concat(
+                        complete.configurations().stream()
+                                .flatMap(configuration -> configuration.findings().stream())
+                                .map(Finding::of),
+                        complete.propertyFailures().map(Finding::of))
+                .toList();
     }
 
-    /** Returns all counterexamples of a result, whatever its status. */
+    /** Returns all counterexamples of a result, whatever its status. The path to a planned end is among them. */
     public static List<Counterexample> counterexamples(Result result) {
         return switch (result) {
             case Result.Complete complete -> complete.counterexamples();

@@ -1,25 +1,54 @@
 package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 
 /**
- * The verdict on one property of the whole model.
+ * The verdict on one property of the whole model, or on a kind of warning that the model denies. One that fails tells
+ * of its first failure itself.
  *
- * @param counterexample null if the property holds, or if the fault lies in the text alone
+ * @param counterexample null if the property holds, or if the failure has no path
  * @param configuration where the property fails, if it does
+ * @param subject the input or transition of a denied warning
  * @param location the declaration at fault
  * @param message says what is wrong there and how to mend it
+ * @param further its failures in other configurations or with other subjects
  */
 public record PropertyResult(
         String name,
         boolean holds,
         @Nullable Counterexample counterexample,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String configuration,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String subject,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Location location,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message) {
-    public static PropertyResult holding(String name) {
-        return new PropertyResult(name, true, null, null, null, null);
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PropertyResult> further) {
+    public PropertyResult {
+        further = Objects.requireNonNullElse(further, List.of());
+    }
+
+    public static PropertyResult failure(
+            String name, @Nullable Counterexample path, String configuration, Location location, String message) {
+        return new PropertyResult(name, false, path, configuration, null, location, message, List.of());
+    }
+
+    /** Returns the verdict on a property that has these failures and no others. */
+    public static PropertyResult of(String name, List<PropertyResult> failures) {
+        return failures.isEmpty()
+                ? new PropertyResult(name, true, null, null, null, null, null, List.of())
+                : failures.getFirst().withFurther(List.copyOf(failures.subList(1, failures.size())));
+    }
+
+    /** Returns each of its failures on its own. */
+    public Stream<PropertyResult> failures() {
+        return holds ? Stream.empty() : Stream.concat(Stream.of(withFurther(List.of())), further.stream());
+    }
+
+    private PropertyResult withFurther(List<PropertyResult> others) {
+        return new PropertyResult(name, holds, counterexample, configuration, subject, location, message, others);
     }
 }

@@ -91,8 +91,12 @@ public sealed interface Result {
         public List<Counterexample> counterexamples() {
             return Stream.concat(
                             configurations.stream().flatMap(configuration -> configuration.counterexamples().stream()),
-                            properties.stream().flatMap(property -> Stream.ofNullable(property.counterexample())))
+                            propertyFailures().flatMap(failure -> Stream.ofNullable(failure.counterexample())))
                     .toList();
+        }
+
+        public Stream<PropertyResult> propertyFailures() {
+            return properties.stream().flatMap(PropertyResult::failures);
         }
 
         public List<PropertyResult> failedProperties() {

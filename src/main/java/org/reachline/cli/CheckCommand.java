@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +11,7 @@ import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.output.Reporting;
+import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +39,9 @@ final class CheckCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
-        try (Checks checks = venue.open(options, revisions.old())) {
+        Sources old = revisions.old();
+        checkArgument(old != null || !reporting.newOnly(), "--new-only needs --against");
+        try (Checks checks = venue.open(options, old)) {
             return reporting.report(
                     spec.commandLine(), () -> models.stream().map(checks::start).toList());
         }

@@ -28,6 +28,6 @@ public record JobSummary(
         List<String> findings,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Against against,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
-    /** What was found in one configuration. {@code violated} also names the properties that fail there. */
+    /** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
     public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
 }

@@ -91,7 +91,7 @@ public final class ModelReader {
         ModelBuilder builder = new ModelBuilder();
         new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, builder::add);
         Model model = builder.build(main.name());
-        return new ParsedModel(model, builder.openInputs(), builder.droppedInvariants(), builder.allowed());
+        return new ParsedModel(model, builder.openInputs(), builder.droppedInvariants(), builder.findingRules());
     }
 
     /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */

@@ -1,37 +1,59 @@
 package org.reachline.report;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 
 /** Puts into words how a revision compares with an old model. */
 public final class AgainstText {
     private AgainstText() {}
 
-    /** Returns a line for the summary of many results, if this one has new findings. */
+    /** Returns a line for the summary of many results, unless this one has nothing new at all. */
     public static Optional<String> news(Result result) {
         return Optional.ofNullable(result.against())
-                .filter(against -> !against.fresh().isEmpty())
-                .map(against -> Printable.line(result.model() + ": " + verdict(against)));
+                .filter(against -> against.verdict(result.status()) != Against.Verdict.NOTHING_NEW
+                        || !against.newWarnings().isEmpty())
+                .map(against -> Printable.line(result.model() + ": " + verdict(against, result.status())));
     }
 
-    static String verdict(Against against) {
-        return against.fresh().isEmpty() ? "nothing new" : "NEW: " + Words.some(against.fresh());
+    static String verdict(Against against, Status status) {
+        return switch (against.verdict(status)) {
+            case NEW -> "NEW: " + Words.some(against.fresh());
+            case UNSURE -> "UNSURE: " + doubt(against, status);
+            case NOTHING_NEW ->
+                against.newWarnings().isEmpty()
+                        ? "nothing new"
+                        : "no new finding, but "
+                                + Words.count(against.newWarnings().size(), "NEW warning");
+        };
     }
 
-    /** Returns what was edited and fixed. */
+    private static String doubt(Against against, Status status) {
+        if (!against.fresh().isEmpty()) {
+            return "the old model has no verdict, so these may be old: " + Words.some(against.fresh());
+        }
+        return switch (status) {
+            case COMPLETE -> "no longer checked: " + Words.some(against.unchecked());
+            case STOPPED -> "stopped at a known finding, so the rest is not checked";
+            default -> "the check did not finish";
+        };
+    }
+
+    /** Returns what was edited, fixed and left unchecked, and the new warnings. */
     static List<String> details(Against against) {
         List<String> lines = new ArrayList<>();
         if (against.error() != null) {
-            lines.add(
-                    "The old model has no verdict, so a finding may be older than it looks. It is " + against.error());
+            lines.add("The old model has no verdict, so a finding or warning may be older than it looks. It is "
+                    + against.error());
         }
         if (!against.edits().isEmpty()) {
             lines.add("Edited:");
@@ -42,28 +64,35 @@ public final class AgainstText {
         if (!against.fixed().isEmpty()) {
             lines.add("Fixed: " + Words.some(against.fixed()));
         }
+        if (!against.unchecked().isEmpty()) {
+            lines.add("Unchecked, so not known to be fixed: " + Words.some(against.unchecked()));
+        }
+        if (!against.newWarnings().isEmpty()) {
+            lines.add("New warnings:");
+        }
+        Words.someLines(against.newWarnings()).forEach(line -> lines.add("  " + line));
         return lines;
     }
 
     /** Returns the word that goes before the verdict on some findings: are they new, or all known? */
-    static String age(@Nullable Against against, Stream<String> findings) {
+    static String age(@Nullable Against against, Stream<Finding> findings) {
         if (against == null) {
             return "";
         }
-        return findings.map(finding -> isNew(against, finding))
+        String ifNew = against.error() == null ? "NEW: " : "perhaps new: ";
+        return findings.map(against::isNew)
                 .reduce(Boolean::logicalOr)
-                .map(fresh -> fresh ? "NEW: " : "known: ")
+                .map(fresh -> fresh ? ifNew : "known: ")
                 .orElse("");
     }
 
-    /** Without an old model every finding counts as new. */
-    static List<Counterexample> newAmong(@Nullable Against against, List<Counterexample> found) {
-        return found.stream()
-                .filter(one -> against == null || isNew(against, Findings.name(one)))
+    /** Returns the counterexamples of the new findings. Without an old model every finding counts as new. */
+    static List<Counterexample> newCounterexamples(Result result) {
+        Against against = result.against();
+        Set<Finding> findings = Set.copyOf(Findings.of(result));
+        return Findings.counterexamples(result).stream()
+                .filter(one ->
+                        findings.contains(Finding.of(one)) && (against == null || against.isNew(Finding.of(one))))
                 .toList();
-    }
-
-    private static boolean isNew(Against against, String finding) {
-        return Collections.binarySearch(against.fresh(), finding) >= 0;
     }
 }

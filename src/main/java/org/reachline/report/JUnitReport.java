@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -116,32 +117,38 @@ public final class JUnitReport {
 
     private static Case caseOf(Against against, Result result, Supplier<Playback> playback) {
         String detail = String.join("\n", AgainstText.details(against)) + "\n\n"
-                + tell(AgainstText.newAmong(against, Findings.counterexamples(result)), playback);
-        return new Case(
-                "new findings",
-                against.fresh().isEmpty() ? Mark.PASSED : Mark.FAILURE,
-                AgainstText.verdict(against),
-                detail);
+                + tell(AgainstText.newCounterexamples(result), playback);
+        Mark mark = switch (against.verdict(result.status())) {
+            case NOTHING_NEW -> Mark.PASSED;
+            case NEW -> Mark.FAILURE;
+            case UNSURE -> Mark.ERROR;
+        };
+        return new Case("new findings", mark, AgainstText.verdict(against, result.status()), detail);
     }
 
     private static Case caseOf(ConfigurationResult row, @Nullable Against against, Supplier<Playback> playback) {
         Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
-        Mark mark = row.counterexamples().isEmpty() ? unlessFailed : Mark.FAILURE;
+        Mark mark = row.findings().isEmpty() ? unlessFailed : Mark.FAILURE;
         return new Case(
                 row.name(),
                 mark,
-                AgainstText.age(against, row.counterexamples().stream().map(Findings::name)) + VerdictText.of(row),
-                tell(row.counterexamples(), playback));
+                AgainstText.age(against, row.findings().stream().map(Finding::of)) + VerdictText.of(row, List.of()),
+                tell(row.findings(), playback));
     }
 
     private static Case caseOf(PropertyResult property, @Nullable Against against, Supplier<Playback> playback) {
-        Mark mark = property.holds() ? Mark.PASSED : Mark.FAILURE;
-        String detail = tell(Stream.ofNullable(property.counterexample()).toList(), playback);
+        List<String> failures = VerdictText.failures(property, against);
+        String name = "property " + property.name();
+        if (failures.isEmpty()) {
+            return new Case(name, Mark.PASSED, "", "");
+        }
+        String paths = tell(
+                property.failures()
+                        .flatMap(failure -> Stream.ofNullable(failure.counterexample()))
+                        .toList(),
+                playback);
         return new Case(
-                "property " + property.name(),
-                mark,
-                AgainstText.age(against, Stream.of(property.name())) + VerdictText.of(property),
-                detail);
+                name, Mark.FAILURE, failures.getFirst(), (String.join("\n", failures) + "\n\n" + paths).strip());
     }
 
     private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {

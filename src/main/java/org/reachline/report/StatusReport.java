@@ -92,7 +92,7 @@ public final class StatusReport {
 
     private static String verdict(JobSummary job) {
         if (job.against() != null) {
-            return ", " + AgainstText.verdict(job.against());
+            return ", " + AgainstText.verdict(job.against(), job.status());
         }
         long failing = job.verdicts().stream()
                 .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())

@@ -1,6 +1,8 @@
 package org.reachline.report;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,8 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
-import org.reachline.check.Counterexample;
-import org.reachline.check.Findings;
+import org.reachline.check.Finding;
 import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -22,7 +23,6 @@ import org.reachline.warning.Warning;
 /** One model's result for a person: the verdict, a table of configurations, counterexamples and warnings. */
 public final class TextReport {
     private static final int TOLD_COUNTEREXAMPLES = 3;
-    private static final int MOST_WARNINGS = 20;
 
     private final List<String> lines = new ArrayList<>();
     private final Supplier<Playback> playback;
@@ -37,12 +37,12 @@ public final class TextReport {
     /** The model is asked for only if there is a counterexample to tell. */
     public static String of(Result result, Supplier<Model> model) {
         TextReport report = new TextReport(model, result.against());
-        report.addComparison(result.model());
+        report.addComparison(result);
         switch (result) {
             case Result.Complete complete -> report.addComplete(complete);
             case Result.Stopped stopped -> {
                 report.lines.add(stopped.model() + ": STOPPED at the first counterexample");
-                report.addCounterexamples(List.of(stopped.counterexample()));
+                report.addCounterexamples(stopped);
             }
             case Result.Pending pending ->
                 report.lines.add("%s: %s, %s so far"
@@ -52,7 +52,7 @@ public final class TextReport {
                                 Words.count(pending.progress().states(), "state")));
             case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());
-                report.addCounterexamples(unanswered.counterexamples());
+                report.addCounterexamples(unanswered);
             }
         }
         return report.lines.stream().map(Printable::line).collect(Collectors.joining("\n"));
@@ -65,9 +65,9 @@ public final class TextReport {
         return Printable.line(prefix) + Printable.lines(result.error());
     }
 
-    private void addComparison(String model) {
+    private void addComparison(Result result) {
         if (against != null) {
-            lines.add(model + ": " + AgainstText.verdict(against));
+            lines.add(result.model() + ": " + AgainstText.verdict(against, result.status()));
             AgainstText.details(against).forEach(line -> lines.add("  " + line));
         }
     }
@@ -78,25 +78,36 @@ public final class TextReport {
         lines.add("  " + Words.count(result.states(), "state") + edges + ", " + work(result.work()));
         lines.add("");
         TextTable table = new TextTable("Configuration", ">States", ">Edges", "Verdict", "Answer");
+        ListMultimap<String, Finding> failures = ArrayListMultimap.create();
+        result.propertyFailures().forEach(failure -> failures.put(failure.configuration(), Finding.of(failure)));
         for (ConfigurationResult row : result.configurations()) {
+            List<Finding> failing = failures.get(row.name());
             table.add(
                     row.name(),
                     Words.number(row.states()),
                     row.edges() == null ? "-" : Words.number(row.edges()),
-                    AgainstText.age(against, row.counterexamples().stream().map(Findings::name)) + VerdictText.of(row),
+                    AgainstText.age(
+                                    against,
+                                    Stream.concat(row.findings().stream().map(Finding::of), failing.stream()))
+                            + VerdictText.of(
+                                    row,
+                                    failing.stream()
+                                            .map(Finding::rule)
+                                            .distinct()
+                                            .toList()),
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
         for (PropertyResult property : result.failedProperties()) {
             lines.add("");
-            lines.add("  " + AgainstText.age(against, Stream.of(property.name())) + VerdictText.of(property));
+            VerdictText.failures(property, against).forEach(line -> lines.add("  " + line));
         }
-        addCounterexamples(result.counterexamples());
+        addCounterexamples(result);
         addWarnings(result.warnings());
     }
 
-    private void addCounterexamples(List<Counterexample> counterexamples) {
-        CounterexampleText.tell(AgainstText.newAmong(against, counterexamples), TOLD_COUNTEREXAMPLES, playback)
+    private void addCounterexamples(Result result) {
+        CounterexampleText.tell(AgainstText.newCounterexamples(result), TOLD_COUNTEREXAMPLES, playback)
                 .forEach(line -> lines.add(line.isEmpty() ? line : "  " + line));
     }
 
@@ -105,10 +116,7 @@ public final class TextReport {
             lines.add("");
             lines.add("  Warnings:");
         }
-        warnings.stream().limit(MOST_WARNINGS).forEach(warning -> lines.add("    " + warning));
-        if (warnings.size() > MOST_WARNINGS) {
-            lines.add("    and " + (warnings.size() - MOST_WARNINGS) + " more, which --json lists");
-        }
+        Words.someLines(warnings).forEach(line -> lines.add("    " + line));
     }
 
     private static String work(JobWork work) {

@@ -1,8 +1,14 @@
 package org.reachline.report;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 
@@ -12,34 +18,42 @@ public final class VerdictText {
 
     /** Whether a result is complete, and nothing was found. */
     public static boolean isClean(Result result) {
-        return result instanceof Result.Complete complete
-                && complete.counterexamples().isEmpty()
-                && complete.failedProperties().isEmpty();
+        return result instanceof Result.Complete && Findings.of(result).isEmpty();
     }
 
-    static String of(PropertyResult property) {
-        return property.holds()
-                ? "holds"
-                : property.location() + ": " + property.name() + " fails: " + property.message();
+    /** Returns a line for each failure of a property, the new ones first. */
+    static List<String> failures(PropertyResult property, @Nullable Against against) {
+        return Words.someLines(property.failures()
+                .sorted(Comparator.comparing(failure -> against != null && !against.isNew(Finding.of(failure))))
+                .map(failure -> AgainstText.age(against, Stream.of(Finding.of(failure))) + failure.location() + ": "
+                        + failure.name() + " fails: " + failure.message())
+                .distinct()
+                .toList());
     }
 
-    static String of(ConfigurationResult configuration) {
+    /** The properties that fail in the configuration are given by their names. */
+    static String of(ConfigurationResult configuration, List<String> failing) {
         List<String> findings = new ArrayList<>();
-        if (configuration.deadlock()) {
+        if (isDeadlocked(configuration)) {
             findings.add("DEADLOCK");
         }
         if (!configuration.violated().isEmpty()) {
             findings.add("VIOLATES " + Words.some(configuration.violated()));
         }
-        if (findings.isEmpty()) {
-            return configuration.states().signum() == 0 ? "never entered" : "ok";
+        if (!failing.isEmpty()) {
+            findings.add("FAILS " + Words.some(failing));
+        }
+        if (configuration.states().signum() == 0) {
+            findings.addFirst("never entered");
+        } else if (findings.isEmpty()) {
+            findings.add(configuration.deadlockAllowed() ? "ok, a planned end" : "ok");
         }
         return String.join(", ", findings);
     }
 
     static String of(Result.Complete result) {
         long deadlocks = result.configurations().stream()
-                .filter(ConfigurationResult::deadlock)
+                .filter(VerdictText::isDeadlocked)
                 .count();
         long violations = result.configurations().stream()
                 .filter(configuration -> !configuration.violated().isEmpty())
@@ -53,6 +67,15 @@ public final class VerdictText {
             findings.add("INVARIANT VIOLATED in " + violations + ofAll);
         }
         result.failedProperties().forEach(property -> findings.add("PROPERTY " + property.name() + " FAILS"));
-        return findings.isEmpty() ? "ok, no deadlock and no violated invariant" : String.join(", ", findings);
+        if (!findings.isEmpty()) {
+            return String.join(", ", findings);
+        }
+        return result.deadlock()
+                ? "ok, no deadlock but a planned end, and no violated invariant"
+                : "ok, no deadlock and no violated invariant";
+    }
+
+    private static boolean isDeadlocked(ConfigurationResult configuration) {
+        return configuration.deadlock() && !configuration.deadlockAllowed();
     }
 }

@@ -1,12 +1,16 @@
 package org.reachline.report;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The wording of numbers and lists that all reports share. */
 public final class Words {
     private static final int LISTED_NAMES = 6;
+
+    private static final int LISTED_LINES = 20;
 
     private Words() {}
 
@@ -18,6 +22,15 @@ public final class Words {
     public static String count(Number value, String noun) {
         String digits = number(value);
         return digits + " " + noun + (digits.equals("1") ? "" : "s");
+    }
+
+    /** Returns a line for each of the first few items, and one that counts the rest. */
+    static List<String> someLines(List<?> items) {
+        int rest = items.size() - LISTED_LINES;
+        return Stream.concat(
+                        items.stream().limit(LISTED_LINES).map(String::valueOf),
+                        rest > 0 ? Stream.of("and " + rest + " more, which --json lists") : Stream.empty())
+                .toList();
     }
 
     /** Joins the first few names, and counts the rest. */

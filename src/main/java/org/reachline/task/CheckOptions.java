@@ -29,8 +29,8 @@ public record CheckOptions(
         return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis);
     }
 
-    /** An old model that serves for comparison must give all its findings. */
-    public CheckOptions forOldModel() {
+    /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
+    public CheckOptions withoutFailFast() {
         return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis);
     }
 

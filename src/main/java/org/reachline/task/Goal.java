@@ -12,7 +12,8 @@ public record Goal(Kind kind, int configuration, int index) {
         EXIT,
         /**
          * The state is no deadlock, yet no path from it fires a transition that falls due. The index is 0. An engine
-         * gives a path to at least one such state of a task, but perhaps not to one in each configuration.
+         * gives a path to one in each configuration that has one, since revisions are compared by those. It may leave
+         * out a state that an urgent switch takes to another standstill.
          */
         STANDSTILL
     }

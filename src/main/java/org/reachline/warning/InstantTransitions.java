@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.reachline.language.text.DependencyOrder;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
@@ -13,32 +14,21 @@ import org.reachline.model.Transition;
 
 /** What the structure of a net alone says about cycles that take no time. */
 public final class InstantTransitions {
-    /** Stopping early leaves more transitions in doubt, which is safe. */
-    private static final int MOST_ROUNDS = 64;
-
     private final List<Transition> transitions;
     private final Rules rules;
     /** The transitions that might fire again and again while no time passes. Every such cycle lies within them. */
-    private final BitSet repeatable = new BitSet();
+    private final BitSet repeatable;
 
     /** Leaves the transitions that never fire out of account. */
     public InstantTransitions(Configuration configuration, Rules rules, List<Integer> neverFired) {
         this.transitions = configuration.transitions();
         this.rules = rules;
+        Set<Integer> idle = Set.copyOf(neverFired);
         // Taking from a place resets its clock, so an arc with a delay cannot be used twice in one moment.
-        for (int index = 0; index < transitions.size(); index++) {
-            repeatable.set(index);
-            for (Transition.Take take : transitions.get(index).takes()) {
-                if (take.earliest() > 0) {
-                    repeatable.clear(index);
-                }
-            }
-        }
-        neverFired.forEach(repeatable::clear);
-        int rounds = 0;
-        while (rounds < MOST_ROUNDS && dropUnsupplied()) {
-            rounds++;
-        }
+        repeatable = Repetition.among(
+                transitions,
+                index -> !idle.contains(index)
+                        && transitions.get(index).takes().stream().allMatch(take -> take.earliest() == 0));
     }
 
     /** False if the net surely has no such cycle. */
@@ -77,36 +67,5 @@ public final class InstantTransitions {
 
     private boolean mayWait(Transition.Take take) {
         return rules.timing() == Rules.Timing.WINDOWS && take.hasDeadline() && take.latest() > 0;
-    }
-
-    /** Drops the transitions whose tokens or events the others cannot supply, and tells whether there were any. */
-    private boolean dropUnsupplied() {
-        BitSet refilled = new BitSet();
-        for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
-            for (Transition.Put put : transitions.get(index).puts()) {
-                refilled.set(put.place());
-            }
-        }
-        int before = repeatable.cardinality();
-        for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
-            repeatable.set(index, isSupplied(transitions.get(index), refilled));
-        }
-        return repeatable.cardinality() < before;
-    }
-
-    private boolean isSupplied(Transition transition, BitSet refilled) {
-        for (Transition.Take take : transition.takes()) {
-            if (!refilled.get(take.place())) {
-                return false;
-            }
-        }
-        for (List<Integer> drivers : transition.triggers()) {
-            for (int driver : drivers) {
-                if (repeatable.get(driver)) {
-                    return true;
-                }
-            }
-        }
-        return transition.spontaneous();
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.warning;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.language.ParsedModel;
+import org.reachline.language.text.FindingRules;
 import org.reachline.language.text.OpenInput;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
@@ -17,6 +19,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Transition;
 import org.reachline.task.Share;
 import org.reachline.warning.Warning.Kind;
+import org.reachline.warning.Warning.Subject;
 
 /**
  * Finds the signs that a fully checked model passes for the wrong reason. Its cost does not grow with the state count.
@@ -24,15 +27,20 @@ import org.reachline.warning.Warning.Kind;
 public final class Warnings {
     private static final int MOST_OF_A_KIND = 50;
 
+    /** Limits the size of a result. Past it, revisions are told apart by their number of subjects. */
+    private static final int MOST_FURTHER_SUBJECTS = 5_000;
+
     private final Model model;
+    private final FindingRules rules;
     private final List<Share> shares;
     private final List<Integer> entered;
 
     /** One instance's copy of a declaration, which is the same in all configurations that inherit the instance. */
     private record Declared(String path, Location location) {}
 
-    private Warnings(Model model, List<Share> shares) {
-        this.model = model;
+    private Warnings(ParsedModel parsed, List<Share> shares) {
+        this.model = parsed.model();
+        this.rules = parsed.findingRules();
         this.shares = shares;
         this.entered = IntStream.range(0, shares.size())
                 .filter(this::isEntered)
@@ -44,15 +52,15 @@ public final class Warnings {
      * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
      */
     public static List<Warning> of(ParsedModel parsed, List<Share> shares, CycleSample sample) {
-        Warnings warnings = new Warnings(parsed.model(), shares);
+        Warnings warnings = new Warnings(parsed, shares);
         return Stream.of(
                         warnings.unconnected(parsed.openInputs()),
-                        ZeroTimeCycles.find(parsed.model(), shares, warnings.entered, sample),
+                        ZeroTimeCycles.find(
+                                parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
                         warnings.neverEntered(),
                         warnings.neverFired(),
                         warnings.switchOnly())
                 .flatMap(Warnings::capped)
-                .filter(warning -> !parsed.allowed().contains(warning.kind().allowance()))
                 .toList();
     }
 
@@ -62,13 +70,23 @@ public final class Warnings {
         }
         Warning last = ofOneKind.get(MOST_OF_A_KIND - 1);
         String rest = " (and " + (ofOneKind.size() - MOST_OF_A_KIND) + " more warnings like this)";
+        List<Subject> subjects = ofOneKind.stream()
+                .skip(MOST_OF_A_KIND - 1)
+                .flatMap(warning -> warning.subjects().stream())
+                .collect(Collectors.toCollection(ArrayList::new));
+        int unnamed = subjects.size() - MOST_FURTHER_SUBJECTS;
+        if (unnamed > 0) {
+            subjects = new ArrayList<>(subjects.subList(0, MOST_FURTHER_SUBJECTS));
+            subjects.add(new Subject("and " + unnamed + " more", null));
+        }
         return Stream.concat(
                 ofOneKind.stream().limit(MOST_OF_A_KIND - 1),
-                Stream.of(new Warning(last.kind(), last.location(), last.message() + rest)));
+                Stream.of(new Warning(last.kind(), last.location(), last.message() + rest, subjects)));
     }
 
     private List<Warning> unconnected(List<OpenInput> inputs) {
         Map<Declared, List<OpenInput>> byDeclaration = inputs.stream()
+                .filter(input -> judges(Kind.UNCONNECTED_INPUT, input.configuration()))
                 .collect(Collectors.groupingBy(
                         input -> new Declared(input.path(), input.location()),
                         LinkedHashMap::new,
@@ -88,15 +106,19 @@ public final class Warnings {
                         .formatted(
                                 input.path(),
                                 Phrases.list(names, "and"),
-                                input.event() ? "never occurs" : "is always false"));
+                                input.event() ? "never occurs" : "is always false"),
+                names.stream().map(name -> new Subject(input.path(), name)).toList());
     }
 
     private List<Warning> neverEntered() {
         return IntStream.range(0, shares.size())
-                .filter(index -> !isEntered(index))
+                .filter(index -> !isEntered(index) && judges(Kind.NEVER_ENTERED, index))
                 .mapToObj(this::configuration)
                 .map(each -> new Warning(
-                        Kind.NEVER_ENTERED, each.location(), "configuration " + each.name() + " is never entered"))
+                        Kind.NEVER_ENTERED,
+                        each.location(),
+                        "configuration " + each.name() + " is never entered",
+                        List.of(Subject.of(each.name()))))
                 .toList();
     }
 
@@ -106,11 +128,15 @@ public final class Warnings {
         Set<Declared> fired = new HashSet<>();
         for (int index : entered) {
             List<Transition> transitions = configuration(index).transitions();
+            boolean judged = judges(Kind.NEVER_FIRES, index);
             Set<Integer> neverFired = Set.copyOf(shares.get(index).neverFired());
             for (int transition = 0; transition < transitions.size(); transition++) {
                 Transition declared = transitions.get(transition);
-                (neverFired.contains(transition) ? idle : fired)
-                        .add(new Declared(declared.name(), declared.location()));
+                if (!neverFired.contains(transition)) {
+                    fired.add(new Declared(declared.name(), declared.location()));
+                } else if (judged) {
+                    idle.add(new Declared(declared.name(), declared.location()));
+                }
             }
         }
         idle.removeAll(fired);
@@ -120,34 +146,38 @@ public final class Warnings {
                         LinkedHashMap::new,
                         Collectors.mapping(Declared::path, Collectors.toList())));
         return byLocation.entrySet().stream()
-                .map(entry -> new Warning(
-                        Kind.NEVER_FIRES,
-                        entry.getKey(),
-                        "transition " + entry.getValue().getFirst() + " never fires"
-                                + (entry.getValue().size() == 1
-                                        ? ""
-                                        : ", nor does "
-                                                + Phrases.list(
-                                                        entry.getValue()
-                                                                .subList(
-                                                                        1,
-                                                                        entry.getValue()
-                                                                                .size()),
-                                                        "or"))))
+                .map(entry -> neverFiredWarning(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
+    private static Warning neverFiredWarning(Location declaration, List<String> paths) {
+        String others = paths.size() == 1 ? "" : ", nor does " + Phrases.list(paths.subList(1, paths.size()), "or");
+        return new Warning(
+                Kind.NEVER_FIRES,
+                declaration,
+                "transition " + paths.getFirst() + " never fires" + others,
+                paths.stream().map(path -> new Subject(path, null)).toList());
+    }
+
     private List<Warning> switchOnly() {
-        return entered.stream()
+        return enteredAndJudged(Kind.SWITCH_ONLY).stream()
                 .filter(index -> shares.get(index).switchOnly())
                 .map(this::configuration)
-                .map(
-                        each -> new Warning(
-                                Kind.SWITCH_ONLY,
-                                each.location(),
-                                "configuration " + each.name()
-                                        + " has a state that only a switch can leave; switches are optional, so the line may stand there"))
+                .map(each -> new Warning(
+                        Kind.SWITCH_ONLY,
+                        each.location(),
+                        "configuration " + each.name()
+                                + " has a state that only a switch can leave; switches are optional, so the line may stand there",
+                        List.of(Subject.of(each.name()))))
                 .toList();
+    }
+
+    private List<Integer> enteredAndJudged(Kind kind) {
+        return entered.stream().filter(index -> judges(kind, index)).toList();
+    }
+
+    private boolean judges(Kind kind, int configuration) {
+        return !rules.allows(kind.allowance(), configuration(configuration).name());
     }
 
     private boolean isEntered(int configuration) {

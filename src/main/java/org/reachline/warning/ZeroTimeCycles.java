@@ -48,6 +48,7 @@ final class ZeroTimeCycles {
                         .formatted(
                                 Phrases.list(
                                         cycle.stream().map(Transition::name).toList(), "and"),
-                                Phrases.list(configurations, "and")));
+                                Phrases.list(configurations, "and")),
+                configurations.stream().map(Warning.Subject::of).toList());
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobService;
@@ -102,7 +103,7 @@ final class ApiRoutes {
             Counterexample found = Findings.counterexamples(
                             jobs.result(job(context), Duration.ZERO).join())
                     .stream()
-                    .filter(one -> finding.map(Findings.name(one)::equals).orElse(true))
+                    .filter(one -> finding.map(Finding.of(one)::isCalled).orElse(true))
                     .skip(index)
                     .findFirst()
                     .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));

@@ -93,7 +93,7 @@ class MorningTest {
 
     @ParameterizedTest
     @CsvSource({"--data, --method=auto", "--cluster, --method=auto", "--cluster, --no-reuse"})
-    void findingsAreNewKnownOrFixed(String venue, String method) {
+    void findingsAreNewKnownOrUnchecked(String venue, String method) {
         List<Result> results = run("check", venue, method, "--json", "--against", old, revised, old)
                 .expect(1)
                 .results();
@@ -102,10 +102,18 @@ class MorningTest {
         assertThat(against.modules()).containsExactly("B", "C");
         assertThat(against.fresh()).containsExactly("deadlock in C");
         assertThat(against.known()).containsExactly("A.dark");
-        assertThat(against.fixed()).containsExactly("B.bright");
+        assertThat(against.fixed()).isEmpty();
+        assertThat(against.unchecked()).containsExactly("B.bright");
         assertThat(results.getLast().against())
-                .isEqualTo(
-                        new Against(List.of(), List.of(), List.of(), List.of("A.dark", "B.bright"), List.of(), null));
+                .isEqualTo(new Against(
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of("A.dark", "B.bright"),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null));
     }
 
     @Test
@@ -118,7 +126,11 @@ class MorningTest {
 
         assertThat(text)
                 .startsWith(revised + ": NEW: deadlock in C\n  Edited:\n")
-                .contains("C: added instance fuse : Fuse", "Fixed: B.bright", "known: VIOLATES dark", "Deadlock in C")
+                .contains(
+                        "C: added instance fuse : Fuse",
+                        "to be fixed: B.bright",
+                        "known: VIOLATES dark",
+                        "Deadlock in C")
                 .doesNotContain("Invariant dark violated");
         assertThat(Files.readString(junit))
                 .containsSubsequence(
@@ -150,7 +162,7 @@ class MorningTest {
                 .results()
                 .getFirst();
 
-        assertThat(result.against().fresh()).containsExactly("no_invariant_dropped");
+        assertThat(result.against().fresh()).containsExactly("no_invariant_dropped in E");
     }
 
     @Test

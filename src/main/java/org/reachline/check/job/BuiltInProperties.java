@@ -1,154 +1,128 @@
 package org.reachline.check.job;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import org.reachline.check.Counterexample;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.check.KeepLoss;
-import org.reachline.check.PropertyResult;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
-import org.reachline.language.text.DroppedInvariant;
+import org.reachline.language.text.FindingRules;
 import org.reachline.model.Configuration;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.task.Goal;
+import org.reachline.task.Witness;
 
 /**
- * The properties that every check judges, unless the model allows them to fail. Immutable.
+ * What the engines are asked for the built-in properties, and which of their answers are findings. Not thread-safe.
  *
- * <p>Engines look for a standstill if the task asks them to. What a {@code keep all} switch may lose is asked as a further invariant of the
- * switch's source, which comes after the configuration's own.
+ * <p>Engines look for a standstill if the task asks them to. Other questions are put as further invariants, which come
+ * after a configuration's own: what each {@code keep all} switch may lose, and last the watch of {@link PlannedEnds}.
  */
 final class BuiltInProperties {
-    private final ParsedModel parsed;
+    private final Model model;
+    private final FindingRules rules;
     private final ImmutableListMultimap<Integer, KeepLoss> lossesBySource;
+    private final PlannedEnds plannedEnds;
 
     BuiltInProperties(ParsedModel parsed) {
-        this.parsed = parsed;
-        List<KeepLoss> losses = judges(Allowance.KEEP_ALL_LOSES_NOTHING) ? KeepLoss.in(parsed.model()) : List.of();
+        model = parsed.model();
+        rules = parsed.findingRules();
+        List<KeepLoss> losses = KeepLoss.in(model).stream()
+                .filter(loss ->
+                        !allows(Allowance.KEEP_ALL_LOSES_NOTHING, loss.change().source()))
+                .toList();
         lossesBySource = Multimaps.index(losses, loss -> loss.change().source());
+        plannedEnds = new PlannedEnds(model, rules);
     }
 
     /** Returns the model that the engines are to check: the user's, with the further invariants. */
     Model watchedModel() {
-        Model model = parsed.model();
-        List<Configuration> watched = new ArrayList<>(model.configurations());
-        lossesBySource.asMap().forEach((source, losses) -> {
-            Configuration own = watched.get(source);
-            List<Invariant> invariants = new ArrayList<>(own.invariants());
-            for (KeepLoss loss : losses) {
-                invariants.add(new Invariant(
-                        KeepLoss.PROPERTY, loss.harmless(), loss.change().location()));
-            }
-            watched.set(
-                    source,
-                    new Configuration(
-                            own.name(), own.places(), own.transitions(), invariants, own.instances(), own.location()));
-        });
+        List<Configuration> watched = IntStream.range(0, model.configurations().size())
+                .mapToObj(this::watched)
+                .toList();
         return new Model(watched, model.switches(), model.rules(), model.initial());
     }
 
-    /** Returns the loss that a goal of the watched model stands for, unless the goal is the model's own. */
+    /** Returns the loss that a goal of the watched model stands for, if any. */
     Optional<KeepLoss> lossAt(Goal goal) {
-        int index = goal.index()
-                - parsed.model()
-                        .configurations()
-                        .get(goal.configuration())
-                        .invariants()
-                        .size();
-        return goal.kind() == Goal.Kind.INVARIANT && index >= 0
-                ? Optional.of(lossesBySource.get(goal.configuration()).get(index))
-                : Optional.empty();
+        int index = furtherIndex(goal);
+        List<KeepLoss> losses = lossesBySource.get(goal.configuration());
+        return index >= 0 && index < losses.size() ? Optional.of(losses.get(index)) : Optional.empty();
     }
 
     boolean seeksStandstill() {
-        return judges(Allowance.NO_STANDSTILL);
+        return !rules.allows(Allowance.NO_STANDSTILL);
     }
 
-    /** Returns the verdicts, given a counterexample for each reachable goal of the watched model. */
-    List<PropertyResult> judge(Map<Goal, Counterexample> found) {
-        List<PropertyResult> verdicts = new ArrayList<>();
+    /** Whether an engine may meet a goal that is no finding, so that it must not stop at its first. */
+    boolean waivesGoals() {
+        return rules.waivedIn().containsKey(Allowance.DEADLOCK)
+                || rules.waivedIn().containsKey(Allowance.NO_STANDSTILL);
+    }
+
+    /** Returns the witnesses of the findings that some of the engines' witnesses are known to show. */
+    List<Witness> findingsAmong(List<Witness> witnesses) {
+        return shownBy(witnesses)
+                .filter(witness -> witness.goal().kind() != Goal.Kind.DEADLOCK
+                        || !allows(Allowance.DEADLOCK, witness.goal().configuration()))
+                .toList();
+    }
+
+    /**
+     * Returns the witnesses of all findings and planned ends, given all those of a complete check.
+     *
+     * @throws NoVerdictException if a property cannot be decided
+     */
+    List<Witness> reported(List<Witness> all) {
+        return Stream.concat(shownBy(all), plannedEnds.hidden(all, this::isWatch).stream())
+                .toList();
+    }
+
+    private Stream<Witness> shownBy(List<Witness> witnesses) {
+        return witnesses.stream()
+                .flatMap(witness -> witness.goal().kind() == Goal.Kind.STANDSTILL || isWatch(witness.goal())
+                        ? plannedEnds.unplanned(witness).stream()
+                        : Stream.of(witness));
+    }
+
+    private Configuration watched(int index) {
+        Configuration own = model.configurations().get(index);
+        List<Invariant> invariants = new ArrayList<>(own.invariants());
+        for (KeepLoss loss : lossesBySource.get(index)) {
+            invariants.add(new Invariant(
+                    KeepLoss.PROPERTY, loss.harmless(), loss.change().location()));
+        }
         if (seeksStandstill()) {
-            verdicts.add(noStandstill(found));
+            plannedEnds
+                    .watch(index)
+                    .ifPresent(watch ->
+                            invariants.add(new Invariant(Allowance.NO_STANDSTILL.word(), watch, own.location())));
         }
-        if (judges(Allowance.KEEP_ALL_LOSES_NOTHING)) {
-            verdicts.add(keepAllLosesNothing(found));
-        }
-        if (judges(Allowance.NO_INVARIANT_DROPPED)) {
-            verdicts.add(noInvariantDropped());
-        }
-        return verdicts;
+        return new Configuration(
+                own.name(), own.places(), own.transitions(), invariants, own.instances(), own.location());
     }
 
-    private PropertyResult noStandstill(Map<Goal, Counterexample> found) {
-        String name = Allowance.NO_STANDSTILL.word();
-        return found.entrySet().stream()
-                .filter(entry -> entry.getKey().kind() == Goal.Kind.STANDSTILL)
-                .findFirst()
-                .map(entry -> new PropertyResult(
-                        name,
-                        false,
-                        entry.getValue(),
-                        entry.getValue().configuration(),
-                        parsed.model()
-                                .configurations()
-                                .get(entry.getKey().configuration())
-                                .location(),
-                        "the line can come to a standstill in %s: it is no deadlock, but whatever switch or anytime transition follows, nothing moves by itself again"
-                                .formatted(entry.getValue().configuration())))
-                .orElseGet(() -> PropertyResult.holding(name));
+    private boolean isWatch(Goal goal) {
+        return furtherIndex(goal) == lossesBySource.get(goal.configuration()).size();
     }
 
-    private PropertyResult keepAllLosesNothing(Map<Goal, Counterexample> found) {
-        List<Goal> goals =
-                found.keySet().stream().filter(goal -> lossAt(goal).isPresent()).toList();
-        if (goals.isEmpty()) {
-            return PropertyResult.holding(KeepLoss.PROPERTY);
-        }
-        Goal nearest = Collections.min(goals, Comparator.comparing(found::get, Counterexample.shortestFirst()));
-        KeepLoss loss = lossAt(nearest).orElseThrow();
-        String message =
-                "switch %s says 'keep all', but loses the state of an instance whose arguments change; name the instances to keep%s"
-                        .formatted(loss.change().name(), others(goals.size()));
-        Counterexample path = requireNonNull(found.get(nearest));
-        return new PropertyResult(
-                KeepLoss.PROPERTY,
-                false,
-                path,
-                path.configuration(),
-                loss.change().location(),
-                message);
+    /** Is negative unless the goal is a further invariant. */
+    private int furtherIndex(Goal goal) {
+        return goal.kind() == Goal.Kind.INVARIANT
+                ? goal.index()
+                        - model.configurations()
+                                .get(goal.configuration())
+                                .invariants()
+                                .size()
+                : -1;
     }
 
-    private PropertyResult noInvariantDropped() {
-        String name = Allowance.NO_INVARIANT_DROPPED.word();
-        if (parsed.droppedInvariants().isEmpty()) {
-            return PropertyResult.holding(name);
-        }
-        DroppedInvariant first = parsed.droppedInvariants().getFirst();
-        String message =
-                "removing %1$s from %2$s drops the invariant %3$s, which also names an instance that stays; restate it, or write 'remove invariant %3$s'%4$s"
-                        .formatted(
-                                first.instance(),
-                                first.configuration(),
-                                first.invariant(),
-                                others(parsed.droppedInvariants().size()));
-        return new PropertyResult(name, false, null, first.configuration(), first.location(), message);
-    }
-
-    private static String others(int faults) {
-        return faults == 1 ? "" : " (and " + (faults - 1) + " more like this)";
-    }
-
-    private boolean judges(Allowance property) {
-        return !parsed.allowed().contains(property);
+    private boolean allows(Allowance what, int configuration) {
+        return rules.allows(what, model.configurations().get(configuration).name());
     }
 }

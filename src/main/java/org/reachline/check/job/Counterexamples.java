@@ -50,8 +50,7 @@ final class Counterexamples {
 
     /**
      * Returns a counterexample for each goal of some findings, whose entries are confirmed. They are in the order of
-     * their configurations, in each with the deadlock first and then the violations by name. Of all
-     * standstills, only the nearest is given.
+     * their configurations, in each with the deadlock first and then the violations by name.
      *
      * @throws IllegalStateException if a path is none, or does not end as its witness claims
      */
@@ -68,11 +67,8 @@ final class Counterexamples {
         Map<Goal, Counterexample> found = new TreeMap<>(reported);
         long length = 0;
         long characters = 0;
-        boolean hasStandstill = false;
         for (Map.Entry<Goal, Trace> entry : traces) {
-            boolean standstill = entry.getKey().kind() == Goal.Kind.STANDSTILL;
-            if (standstill ? !hasStandstill : !found.containsKey(entry.getKey())) {
-                hasStandstill |= standstill;
+            if (!found.containsKey(entry.getKey())) {
                 length += entry.getValue().length();
                 characters += entry.getValue().characters();
                 boolean fits = length <= Witness.MAX_MOVES && characters <= MAX_CHARACTERS;

@@ -29,7 +29,7 @@ import org.reachline.check.TaskRunner;
 import org.reachline.language.ParsedModel;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
-import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
@@ -47,6 +47,7 @@ final class JobDriver implements Job {
     private final JobLabel label;
     private final ParsedModel parsed;
     private final CheckOptions options;
+    private final boolean failFast;
     private final TaskRunner runner;
     private final Executor steps;
     private final AtomicInteger queuedSteps = new AtomicInteger();
@@ -76,10 +77,11 @@ final class JobDriver implements Job {
             TraceBudget traces) {
         this.label = label;
         this.parsed = parsed;
-        this.options = options.forTasks();
         this.runner = runner;
         steps = MoreExecutors.newSequentialExecutor(executor);
         properties = new BuiltInProperties(parsed);
+        failFast = options.failFast();
+        this.options = (properties.waivesGoals() ? options.withoutFailFast() : options).forTasks();
         agenda = new Agenda(properties, traces);
     }
 
@@ -158,7 +160,7 @@ final class JobDriver implements Job {
     private void proceed() {
         List<Agenda.Item> items = agenda.plan();
         boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
-        List<Witness> findings = options.failFast() ? agenda.findings() : List.of();
+        List<Witness> findings = failFast ? properties.findingsAmong(agenda.findings()) : List.of();
         Optional<String> error = agenda.error(stuck);
         Optional<List<PartAnswer>> cover = stuck ? agenda.cover() : Optional.empty();
         if (!findings.isEmpty()) {
@@ -201,9 +203,10 @@ final class JobDriver implements Job {
 
     private Result failed(String error) {
         agenda.confirmEntries();
-        List<Witness> findings = new ArrayList<>(agenda.findings());
-        findings.addAll(agenda.searchUnanswered());
-        if (options.failFast() && !findings.isEmpty()) {
+        List<Witness> met = new ArrayList<>(agenda.findings());
+        met.addAll(agenda.searchUnanswered());
+        List<Witness> findings = properties.findingsAmong(met);
+        if (failFast && !findings.isEmpty()) {
             return stopped(findings.getFirst());
         }
         List<Counterexample> found =
@@ -212,9 +215,14 @@ final class JobDriver implements Job {
     }
 
     private Result complete(List<PartAnswer> answers) {
-        Map<Goal, Counterexample> found = agenda.counterexamples(
-                answers.stream().flatMap(PartAnswer::findings).toList());
-        return new Verdicts(parsed, answers, found).result(label, work, properties.judge(found));
+        List<Witness> reported;
+        try {
+            reported = properties.reported(
+                    answers.stream().flatMap(PartAnswer::findings).toList());
+        } catch (NoVerdictException undecided) {
+            return failed(Failures.describe(undecided));
+        }
+        return new Verdicts(parsed, answers, agenda.counterexamples(reported)).result(label, work, properties);
     }
 
     private void pursue(List<Agenda.Item> items) {

@@ -12,13 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
-import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.language.ParsedModel;
+import org.reachline.language.text.Allowance;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
 import org.reachline.task.Work;
+import org.reachline.warning.Warning;
 import org.reachline.warning.Warnings;
 
 /** Joins the complete answers for all entered groups into the verdict on the model. */
@@ -26,12 +27,14 @@ final class Verdicts {
     private static final Share NEVER_ENTERED = new Share(BigInteger.ZERO, BigInteger.ZERO, List.of(), false);
 
     private final ParsedModel parsed;
+    private final Map<Goal, Counterexample> counterexamples;
     private final PartCycles cycles;
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
     Verdicts(ParsedModel parsed, List<PartAnswer> answers, Map<Goal, Counterexample> counterexamples) {
         this.parsed = parsed;
+        this.counterexamples = counterexamples;
         ListMultimap<Integer, Counterexample> found = ArrayListMultimap.create();
         counterexamples.forEach((goal, counterexample) -> {
             if (counterexample.kind() != Counterexample.Kind.PROPERTY) {
@@ -57,7 +60,8 @@ final class Verdicts {
         }
     }
 
-    Result.Complete result(JobLabel label, Work work, List<PropertyResult> properties) {
+    Result.Complete result(JobLabel label, Work work, BuiltInProperties properties) {
+        List<Warning> warnings = Warnings.of(parsed, shares, cycles);
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),
@@ -66,17 +70,21 @@ final class Verdicts {
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),
                 configurations,
-                properties,
-                Warnings.of(parsed, shares, cycles),
+                new PropertyVerdicts(parsed, properties, shares, counterexamples).judge(warnings),
+                warnings,
                 label.timed(work));
     }
 
     private void add(Share share, List<Counterexample> found, Reuse reuse) {
+        String name = parsed.model().configurations().get(shares.size()).name();
+        boolean deadlock =
+                found.stream().anyMatch(counterexample -> counterexample.kind() == Counterexample.Kind.DEADLOCK);
         configurations.add(new ConfigurationResult(
-                parsed.model().configurations().get(shares.size()).name(),
+                name,
                 share.states(),
                 share.edges(),
-                found.stream().anyMatch(counterexample -> counterexample.kind() == Counterexample.Kind.DEADLOCK),
+                deadlock,
+                deadlock && parsed.findingRules().allows(Allowance.DEADLOCK, name),
                 found.stream()
                         .map(Counterexample::invariant)
                         .filter(Objects::nonNull)

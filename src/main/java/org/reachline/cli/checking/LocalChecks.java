@@ -27,7 +27,7 @@ final class LocalChecks implements Checks {
         this.options = options;
         this.old = old;
         oldResult = Suppliers.memoize(
-                () -> checker.check("old", () -> ModelReader.parse(requireNonNull(old)), options.forOldModel())
+                () -> checker.check("old", () -> ModelReader.parse(requireNonNull(old)), options.withoutFailFast())
                         .result());
     }
 

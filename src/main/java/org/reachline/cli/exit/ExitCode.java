@@ -1,5 +1,6 @@
 package org.reachline.cli.exit;
 
+import org.reachline.check.Against;
 import org.reachline.check.Result;
 import org.reachline.report.VerdictText;
 
@@ -11,6 +12,19 @@ public final class ExitCode {
     public static final int NO_VERDICT = 3;
 
     private ExitCode() {}
+
+    /** Counts only the findings that the old model lacks, if the result was compared with one. */
+    public static int ofNewFindings(Result result) {
+        Against against = result.against();
+        if (against == null || of(result) > FOUND) {
+            return of(result);
+        }
+        return switch (against.verdict(result.status())) {
+            case NOTHING_NEW -> CLEAN;
+            case NEW -> FOUND;
+            case UNSURE -> NO_VERDICT;
+        };
+    }
 
     public static int of(Result result) {
         return switch (result.status()) {

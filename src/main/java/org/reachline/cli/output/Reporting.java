@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -43,6 +42,16 @@ public final class Reporting {
     @Option(names = "--junit", paramLabel = "FILE", description = "Also write the results as JUnit XML.")
     private @Nullable Path junit;
 
+    @Option(
+            names = "--new-only",
+            description =
+                    "With --against: known findings do not count towards the exit code. An unsure comparison exits 3.")
+    private boolean newOnly;
+
+    public boolean newOnly() {
+        return newOnly;
+    }
+
     /**
      * Starts the work once the outputs are known to be writable, prints its results in order, and returns the exit
      * code.
@@ -59,6 +68,7 @@ public final class Reporting {
                         .thenApplyAsync(result -> write(result, ticket, tickets.size() > 1), writers));
             }
             Multiset<Integer> exitCodes = HashMultiset.create();
+            int exitCode = ExitCode.CLEAN;
             List<String> news = new ArrayList<>();
             List<JUnitReport> suites = new ArrayList<>();
             try (ProgressLine progress = ProgressLine.of(command.getErr(), tickets)) {
@@ -72,6 +82,8 @@ public final class Reporting {
                     boolean isError = !json && report.result() instanceof Result.Unanswered;
                     progress.print(isError ? command.getErr() : command.getOut(), report.text());
                     exitCodes.add(ExitCode.of(report.result()));
+                    exitCode = Math.max(
+                            exitCode, newOnly ? ExitCode.ofNewFindings(report.result()) : ExitCode.of(report.result()));
                 }
             }
             if (junitFile != null) {
@@ -82,7 +94,7 @@ public final class Reporting {
                 news.forEach(command.getOut()::println);
                 command.getOut().println(summary(exitCodes));
             }
-            return Collections.max(exitCodes);
+            return exitCode;
         } finally {
             writers.shutdownNow();
         }

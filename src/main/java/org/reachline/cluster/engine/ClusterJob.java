@@ -48,7 +48,7 @@ final class ClusterJob {
         Sources old = Against.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : check(() -> old, Duration.ZERO, spec.options().forOldModel())
+                : check(() -> old, Duration.ZERO, spec.options().withoutFailFast())
                         .thenApply(earlier -> Against.add(own, earlier, sources.get()));
     }
 

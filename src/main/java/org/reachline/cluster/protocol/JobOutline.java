@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
+import org.reachline.check.Finding;
 import org.reachline.check.Findings;
-import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.cluster.JobSummary;
 import org.reachline.language.diagnostic.Excerpts;
@@ -33,16 +33,17 @@ public record JobOutline(
         if (result instanceof Result.Complete complete) {
             return new JobOutline(
                     complete.configurations().stream()
-                            .map(one ->
-                                    new JobSummary.Verdict(one.name(), one.states(), one.deadlock(), one.violated()))
+                            .map(one -> new JobSummary.Verdict(
+                                    one.name(), one.states(), one.deadlock() && !one.deadlockAllowed(), one.violated()))
                             .toList(),
-                    complete.failedProperties().stream()
-                            .map(PropertyResult::name)
+                    complete.propertyFailures()
+                            .map(failure -> Finding.of(failure).name())
                             .toList(),
                     result.against(),
                     null);
         }
         String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
-        return new JobOutline(List.of(), List.copyOf(Findings.of(result)), result.against(), error);
+        return new JobOutline(
+                List.of(), Findings.of(result).stream().map(Finding::name).toList(), result.against(), error);
     }
 }

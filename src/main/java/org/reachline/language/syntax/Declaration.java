@@ -14,8 +14,11 @@ public sealed interface Declaration {
     /** A name for a number. */
     record Constant(Name name, Operand value) implements Declaration {}
 
-    /** Waives a built-in property or a kind of warning. */
-    record Allow(Name name) implements Declaration {}
+    /** Waives a built-in property or a kind of warning, in one configuration or else in all. */
+    record Allow(Name name, @Nullable Name configuration) implements Declaration {}
+
+    /** Makes a kind of warning a finding. */
+    record Deny(Name name) implements Declaration {}
 
     /** A module; its parameters are its first members. */
     record ModuleType(Name name, List<Member> members) implements Declaration {}

@@ -39,7 +39,8 @@ public final class FileParser {
                 "firing",
                 "timing",
                 "constant",
-                "allow");
+                "allow",
+                "deny");
         return switch (keyword) {
             case "import" -> new Declaration.Import(tokens.string());
             case "module" -> module();
@@ -54,7 +55,8 @@ public final class FileParser {
                 yield change(true);
             }
             case "constant" -> constant();
-            case "allow" -> new Declaration.Allow(tokens.name());
+            case "allow" -> new Declaration.Allow(tokens.name(), tokens.accept("in") ? tokens.name() : null);
+            case "deny" -> new Declaration.Deny(tokens.name());
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
         };
     }

@@ -43,7 +43,9 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside) {
                 case Declaration.Setting(Name keyword, Name value) -> outside.put(keyword.text(), " " + value.text());
                 case Declaration.Constant constant ->
                     outside.put("constant " + constant.name().text(), " = " + constants.value(constant.name()));
-                case Declaration.Allow(Name name) -> outside.put("allow " + name.text(), "");
+                case Declaration.Allow(Name name, Name where) ->
+                    outside.put("allow " + name.text() + (where == null ? "" : " in " + where.text()), "");
+                case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
                 case Declaration.Import _ -> {}
             }
         }

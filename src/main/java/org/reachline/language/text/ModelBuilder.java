@@ -1,15 +1,12 @@
 package org.reachline.language.text;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Declaration;
-import org.reachline.language.syntax.Name;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -24,7 +21,8 @@ public final class ModelBuilder {
     private final Settings settings = new Settings();
     private final Constants constants = new Constants();
     private final Inheritance inheritance = new Inheritance(constants);
-    private final Set<Allowance> allowed = EnumSet.noneOf(Allowance.class);
+    private final List<Declaration.Allow> allows = new ArrayList<>();
+    private final List<Declaration.Deny> denials = new ArrayList<>();
     private final List<OpenInput> openInputs = new ArrayList<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
@@ -36,7 +34,8 @@ public final class ModelBuilder {
             case Declaration.Switch change -> switches.declare(change.name(), change);
             case Declaration.Setting setting -> settings.declare(setting);
             case Declaration.Constant constant -> constants.declare(constant);
-            case Declaration.Allow(Name name) -> allowed.add(Allowance.named(name));
+            case Declaration.Allow allow -> allows.add(allow);
+            case Declaration.Deny deny -> denials.add(deny);
             case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
         }
     }
@@ -72,8 +71,8 @@ public final class ModelBuilder {
         return inheritance.droppedInvariants();
     }
 
-    public Set<Allowance> allowed() {
-        return allowed;
+    public FindingRules findingRules() {
+        return FindingRules.of(allows, denials, configurations);
     }
 
     private Namespace<Block> checkedConfigurations() {

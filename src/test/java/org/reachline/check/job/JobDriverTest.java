@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Expectations;
 import org.reachline.check.Job;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Status;
@@ -136,7 +137,9 @@ final class JobDriverTest {
         assertThat(check(text.formatted(transitions, "never"), CheckOptions.DEFAULT))
                 .isInstanceOfSatisfying(Result.Complete.class, result -> {
                     assertThat(result.states()).isEqualTo(2);
-                    assertThat(result.failedProperties()).isEmpty();
+                    assertThat(result.failedProperties())
+                            .extracting(PropertyResult::name)
+                            .containsExactly("every_target_entered");
                 });
         assertThat(check(text.formatted(transitions, "b"), CheckOptions.DEFAULT))
                 .isInstanceOfSatisfying(

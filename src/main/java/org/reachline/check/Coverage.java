@@ -1,0 +1,83 @@
+package org.reachline.check;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.text.Allowance;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+
+/** Tells which absent findings a complete result rules out. The others it says nothing about. Not thread-safe. */
+final class Coverage {
+    private final Map<String, ConfigurationResult> configurations;
+    private final Map<String, PropertyResult> properties;
+    private final boolean entersAllOfOld;
+    private final Supplier<ParsedModel> parsed;
+    private final Supplier<Map<String, Configuration>> nets;
+
+    /** The model is read only if a finding has gone. */
+    Coverage(Result.Complete result, Result old, Supplier<ParsedModel> model) {
+        configurations = Maps.uniqueIndex(result.configurations(), ConfigurationResult::name);
+        properties = Maps.uniqueIndex(result.properties(), PropertyResult::name);
+        entersAllOfOld = old instanceof Result.Complete earlier
+                && earlier.configurations().stream()
+                        .allMatch(one -> one.states().signum() == 0 || enters(one.name()));
+        parsed = Suppliers.memoize(model::get);
+        nets = Suppliers.memoize(() -> Maps.uniqueIndex(parsed.get().model().configurations(), Configuration::name));
+    }
+
+    boolean rulesOut(Finding absent) {
+        String where = absent.configuration();
+        if (where == null) {
+            return entersAllOfOld && properties.containsKey(absent.rule()) && !isWaivedAnywhere(absent.rule());
+        }
+        ConfigurationResult configuration = configurations.get(where);
+        if (configuration == null) {
+            return false;
+        }
+        return switch (absent.kind()) {
+            case DEADLOCK -> enters(where) && !configuration.deadlock();
+            case INVARIANT ->
+                enters(where)
+                        && requireNonNull(nets.get().get(where)).invariants().stream()
+                                .anyMatch(invariant -> invariant.name().equals(absent.rule()));
+            case PROPERTY -> judges(Allowance.named(absent.rule()).orElseThrow(), where);
+        };
+    }
+
+    private boolean judges(Allowance property, String configuration) {
+        PropertyResult verdict = properties.get(property.word());
+        if (verdict == null || parsed.get().findingRules().allows(property, configuration)) {
+            return false;
+        }
+        return switch (property) {
+            case NO_INVARIANT_DROPPED -> true;
+            // An engine may show a standstill only where an urgent switch has taken it.
+            case NO_STANDSTILL -> enters(configuration) && (verdict.holds() || !hasUrgentSwitch(configuration));
+            default -> enters(configuration);
+        };
+    }
+
+    private boolean isWaivedAnywhere(String rule) {
+        return parsed.get()
+                .findingRules()
+                .waivedIn()
+                .containsKey(Allowance.named(rule).orElseThrow());
+    }
+
+    private boolean hasUrgentSwitch(String configuration) {
+        Model model = parsed.get().model();
+        return model.switches().stream()
+                .anyMatch(change -> change.urgent()
+                        && model.configurations().get(change.source()).name().equals(configuration));
+    }
+
+    private boolean enters(String name) {
+        ConfigurationResult configuration = configurations.get(name);
+        return configuration != null && configuration.states().signum() > 0;
+    }
+}

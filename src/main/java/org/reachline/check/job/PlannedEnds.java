@@ -1,0 +1,214 @@
+package org.reachline.check.job;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
+import org.reachline.interpreter.StandstillSearch;
+import org.reachline.interpreter.StateSearch;
+import org.reachline.language.text.Allowance;
+import org.reachline.language.text.DependencyOrder;
+import org.reachline.language.text.FindingRules;
+import org.reachline.model.Formula;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
+import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Witness;
+
+/**
+ * Tells the standstills that are findings from those whose every path leads to a deadlock that the model allows. Not
+ * thread-safe.
+ *
+ * <p>Engines know nothing of planned ends, and show one standstill in a configuration. If that one is planned, another
+ * may hide behind it. The formulas of {@link IdleMoves} usually rule that out, or lead to it. Otherwise the model is
+ * searched state by state, which only a small one allows.
+ */
+final class PlannedEnds {
+    private static final long WORK = 400_000_000;
+
+    /** A state that a search holds costs this much work for each of its places, which limits its memory. */
+    private static final int WORK_OF_A_HELD_PLACE = 32;
+
+    private static final int PLACES_OF_OVERHEAD = 16;
+
+    private final Model model;
+    private final FindingRules rules;
+    private final Interpreter interpreter;
+    private final StandstillSearch standstills;
+    private final List<List<Switch>> switchesFrom;
+
+    /** The planned ends, and the configurations from which switches lead to one. */
+    private final Set<Integer> mayEnd = new HashSet<>();
+
+    private final SearchBudget budget = new SearchBudget(WORK);
+    private final Map<Witness, Optional<Witness>> judged = new IdentityHashMap<>();
+
+    PlannedEnds(Model model, FindingRules rules) {
+        this.model = model;
+        this.rules = rules;
+        interpreter = new Interpreter(model);
+        standstills = new StandstillSearch(model, interpreter);
+        switchesFrom = model.switchesBySource().stream()
+                .map(indexes -> indexes.stream().map(model.switches()::get).toList())
+                .toList();
+        ListMultimap<Integer, Switch> byTarget = Multimaps.index(model.switches(), Switch::target);
+        Traverser.<Integer>forGraph(target -> Lists.transform(byTarget.get(target), Switch::source))
+                .breadthFirst(IntStream.range(0, model.configurations().size())
+                        .filter(this::isEnd)
+                        .boxed()
+                        .toList())
+                .forEach(mayEnd::add);
+    }
+
+    /** Returns what the engines are to check in a configuration, as an invariant. */
+    Optional<Formula> watch(int configuration) {
+        return mayEnd.contains(configuration)
+                ? IdleMoves.ruledOut(
+                        model.configurations().get(configuration), switchesFrom.get(configuration), this::isDetour)
+                : Optional.empty();
+    }
+
+    /**
+     * Returns the witness of a standstill that is a finding, if that of a standstill or of a broken {@link #watch} is
+     * known to show one.
+     */
+    Optional<Witness> unplanned(Witness witness) {
+        int configuration = witness.goal().configuration();
+        if (!isJudged(configuration)) {
+            return Optional.empty();
+        }
+        return mayEnd.contains(configuration) ? judged.computeIfAbsent(witness, this::judge) : Optional.of(witness);
+    }
+
+    /**
+     * Returns the standstills that are findings and that {@link #unplanned} does not show.
+     *
+     * @param all the witnesses of a complete check
+     * @param isWatch accepts the goals that stand for a broken {@link #watch}
+     * @throws NoVerdictException if that cannot be told
+     */
+    List<Witness> hidden(List<Witness> all, Predicate<Goal> isWatch) {
+        Set<Integer> open = new TreeSet<>();
+        Set<Integer> shown = new HashSet<>();
+        Set<Integer> deadlocked = new HashSet<>();
+        Set<Integer> unproved = new HashSet<>();
+        for (Witness witness : all) {
+            Goal goal = witness.goal();
+            if (goal.kind() == Goal.Kind.DEADLOCK) {
+                deadlocked.add(goal.configuration());
+            } else if (goal.kind() == Goal.Kind.STANDSTILL || isWatch.test(goal)) {
+                (isWatch.test(goal) ? unproved : open).add(goal.configuration());
+                unplanned(witness).ifPresent(_ -> shown.add(goal.configuration()));
+            }
+        }
+        open.removeIf(configuration -> !isJudged(configuration)
+                || shown.contains(configuration)
+                || surelyEnds(configuration, deadlocked, unproved));
+        return open.isEmpty() ? List.of() : search(open);
+    }
+
+    /** Where the watches hold, a standstill has a few anytime steps, one switch to a planned end, and a few more. */
+    private boolean surelyEnds(int configuration, Set<Integer> deadlocked, Set<Integer> unproved) {
+        boolean mayStepToDeadlock = deadlocked.contains(configuration)
+                && !isEnd(configuration)
+                && model.configurations().get(configuration).transitions().stream()
+                        .anyMatch(Transition::anytime);
+        return !mayStepToDeadlock
+                && !unproved.contains(configuration)
+                && switchesFrom.get(configuration).stream()
+                        .allMatch(change -> isDetour(change) || !unproved.contains(change.target()));
+    }
+
+    private Optional<Witness> judge(Witness witness) {
+        try {
+            return witness.traceLeftOut() || !isUnplanned(endOf(witness))
+                    ? Optional.empty()
+                    : Optional.of(new Witness(
+                            standstillIn(witness.goal().configuration()), witness.entry(), witness.moves()));
+        } catch (NoVerdictException _) {
+            return Optional.empty(); // It stays open, so that a complete check must settle it in another way.
+        }
+    }
+
+    private State endOf(Witness witness) {
+        return interpreter
+                .replay(State.declared(model, witness.entry()), witness.moves())
+                .end();
+    }
+
+    private List<Witness> search(Set<Integer> open) {
+        List<Witness> found = new ArrayList<>();
+        StateSearch search = new StateSearch(model, interpreter, budget);
+        try {
+            search.run(List.of(model.initial()), state -> {
+                hold(state);
+                if (open.contains(state.configuration()) && isUnplanned(state)) {
+                    found.add(search.witness(standstillIn(state.configuration()), state));
+                    open.remove(state.configuration());
+                }
+                return open.isEmpty();
+            });
+        } catch (NoVerdictException _) {
+            String name = nameOf(open.iterator().next());
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "configuration %1$s has too many states to tell whether all its standstills lead to a planned end; write 'allow no_standstill in %1$s' to check the rest"
+                            .formatted(name));
+        }
+        return found;
+    }
+
+    private boolean isUnplanned(State state) {
+        return standstills.isStandstill(state)
+                && DependencyOrder.findCycle(List.of(state), this::successors).isPresent();
+    }
+
+    /** A deadlock that is not planned leads to itself, so that every path that ends badly is a cycle. */
+    private List<State> successors(State state) {
+        List<State> targets = interpreter.within(budget).edges(state).stream()
+                .map(Edge::target)
+                .toList();
+        targets.forEach(this::hold);
+        return targets.isEmpty() && !isEnd(state.configuration()) ? List.of(state) : targets;
+    }
+
+    private void hold(State state) {
+        budget.spend((long) WORK_OF_A_HELD_PLACE * (PLACES_OF_OVERHEAD + state.marking().length));
+    }
+
+    private boolean isDetour(Switch change) {
+        return isEnd(change.source()) || !isEnd(change.target());
+    }
+
+    private boolean isEnd(int configuration) {
+        return rules.allows(Allowance.DEADLOCK, nameOf(configuration));
+    }
+
+    private boolean isJudged(int configuration) {
+        return !rules.allows(Allowance.NO_STANDSTILL, nameOf(configuration));
+    }
+
+    private String nameOf(int configuration) {
+        return model.configurations().get(configuration).name();
+    }
+
+    private static Goal standstillIn(int configuration) {
+        return new Goal(Goal.Kind.STANDSTILL, configuration, 0);
+    }
+}

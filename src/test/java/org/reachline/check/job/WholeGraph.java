@@ -1,0 +1,92 @@
+package org.reachline.check.job;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.text.Allowance;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.Transition;
+
+/** A small model's graph, on which the built-in properties are read off their definitions. */
+final class WholeGraph {
+    private final ParsedModel parsed;
+    private final Model model;
+    private final Map<State, List<Edge>> edges = new LinkedHashMap<>();
+
+    WholeGraph(ParsedModel parsed) {
+        this.parsed = parsed;
+        model = parsed.model();
+        Interpreter interpreter = new Interpreter(model);
+        Deque<State> pending = new ArrayDeque<>(List.of(interpreter.initial()));
+        while (!pending.isEmpty()) {
+            State state = pending.remove();
+            if (!edges.containsKey(state)) {
+                edges.put(state, interpreter.edges(state));
+                edges.get(state).forEach(edge -> pending.add(edge.target()));
+            }
+        }
+    }
+
+    Set<State> standstills() {
+        Set<State> moving = leastSet((state, set) ->
+                edges.get(state).stream().anyMatch(edge -> set.contains(edge.target()) || fallsDue(state, edge)));
+        return Sets.filter(
+                        edges.keySet(),
+                        state -> !moving.contains(state) && !edges.get(state).isEmpty())
+                .stream()
+                .collect(Collectors.toSet());
+    }
+
+    Set<State> unplannedStandstills() {
+        Set<State> ending = leastSet((state, set) -> edges.get(state).isEmpty()
+                ? parsed.findingRules()
+                        .allows(Allowance.DEADLOCK, configuration(state).name())
+                : edges.get(state).stream().allMatch(edge -> set.contains(edge.target())));
+        return Set.copyOf(Sets.difference(standstills(), ending));
+    }
+
+    boolean isUrgent(State state) {
+        return model.switches().stream()
+                .anyMatch(change -> change.urgent()
+                        && change.source() == state.configuration()
+                        && change.guard().holds(state.marking()));
+    }
+
+    Set<String> configurationsOf(Stream<State> states) {
+        return states.map(state -> configuration(state).name()).collect(Collectors.toSet());
+    }
+
+    private Set<State> leastSet(BiPredicate<State, Set<State>> belongs) {
+        Set<State> set = new HashSet<>();
+        for (int before = -1; before < set.size(); ) {
+            before = set.size();
+            edges.keySet().stream().filter(state -> belongs.test(state, set)).forEach(set::add);
+        }
+        return set;
+    }
+
+    private boolean fallsDue(State state, Edge edge) {
+        return edge.move() instanceof Move.Fire fire
+                && fire.transitions().stream()
+                        .map(configuration(state).transitions()::get)
+                        .anyMatch(Transition::fallsDue);
+    }
+
+    private Configuration configuration(State state) {
+        return model.configurations().get(state.configuration());
+    }
+}

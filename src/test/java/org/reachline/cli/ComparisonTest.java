@@ -1,0 +1,188 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Against;
+import org.reachline.warning.Warning;
+
+/** A comparison with an old model calls nothing fixed or fine that it has not checked. */
+final class ComparisonTest {
+    private static final String PARTS = """
+            module Belt { place a = 1, b  transition x : a[1, inf] -> b  transition y : b[1, inf] -> a }
+            module Jam { place a = 1, b  transition x : a[1, inf] -> b }
+            initial A
+            """;
+
+    private static final String BROKEN_IN_B = PARTS + """
+            configuration A { instance m : Belt }
+            configuration B { instance m : Belt  invariant stays : m.a }
+            switch go : A -> B when m.a
+            """;
+
+    private static final String STANDS_IN_B = PARTS + """
+            configuration A { instance m : Belt }
+            configuration B { instance m : Jam }
+            configuration C { instance m : Belt }
+            switch b : A -> B  switch c : A -> C
+            switch againB : B -> B keep all  switch againC : C -> C keep all
+            """;
+
+    private static final String ENDLESS =
+            "module M { place p  transition t : -> p } configuration A { instance m : M } ";
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource({
+        "when m.a, when m.a and m.b allow every_target_entered",
+        "switch go : A -> B when m.a, ''",
+        "invariant stays : m.a, ''",
+        "B, Renamed"
+    })
+    void aFindingThatIsNoLongerLookedForIsUncheckedAndNotFixed(String from, String to) throws IOException {
+        String revised = BROKEN_IN_B.replaceAll("\\b" + from + "\\b", to);
+
+        Against against = compare(BROKEN_IN_B, revised);
+
+        assertThat(against.fixed()).isEmpty();
+        assertThat(against.unchecked()).containsExactly("B.stays");
+        assertThat(check(BROKEN_IN_B, revised, "--new-only")
+                        .expect(against.fresh().isEmpty() ? 3 : 1)
+                        .out())
+                .contains("Unchecked, so not known to be fixed: B.stays")
+                .doesNotContain("Fixed", "nothing new");
+    }
+
+    @Test
+    void aFindingThatIsLookedForAndGoneIsFixed() throws IOException {
+        String revised = BROKEN_IN_B.replace("B { instance m : Belt", "B { instance m : Idle")
+                + "module Idle { place a = 1  transition t : a[1, inf] -> a }";
+
+        assertThat(compare(BROKEN_IN_B, revised).fixed()).containsExactly("B.stays");
+        assertThat(check(BROKEN_IN_B, revised, "--new-only").expect(0).out()).contains("nothing new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--method=compose", "--no-reuse"})
+    void aKnownStandstillHidesNoNewOne(String method) throws IOException {
+        String both = STANDS_IN_B.replace("C { instance m : Belt", "C { instance m : Jam");
+
+        Against against = compare(STANDS_IN_B, both, method);
+
+        assertThat(against.fresh()).containsExactly("no_standstill in C");
+        assertThat(against.known()).containsExactly("no_standstill in B");
+        assertThat(check(STANDS_IN_B, both, method, "--new-only").expect(1).out())
+                .contains("Property no_standstill fails in C, after 2 steps")
+                .doesNotContain("Property no_standstill fails in B");
+        assertThat(compare(both, STANDS_IN_B, method).fixed()).containsExactly("no_standstill in C");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"allow no_standstill", "allow no_standstill in B"})
+    void aWaiverFixesNothing(String waiver) throws IOException {
+        Against against = compare(STANDS_IN_B, STANDS_IN_B + waiver);
+
+        assertThat(against.fixed()).isEmpty();
+        assertThat(against.unchecked()).containsExactly("no_standstill in B");
+        assertThat(against.edits()).containsExactly("added " + waiver);
+    }
+
+    @Test
+    void aWarningIsNewByItsSubjectAndNotByItsLine() throws IOException {
+        String old = PARTS + """
+                module Cell { place a = 1, never  transition run : a[1, inf] -> a  transition rest : never -> a }
+                configuration A { instance first : Cell }
+                """;
+        String revised = "\n\n" + old.replace("first : Cell", "first : Cell  instance second : Cell");
+
+        assertThat(compare(old, "\n\n" + old).newWarnings()).isEmpty();
+        assertThat(compare(old, revised).newWarnings())
+                .flatExtracting(Warning::subjects)
+                .containsExactly(new Warning.Subject("second.rest", null));
+        assertThat(check(old, revised, "--new-only").expect(0).out()).contains("no new finding, but 1 NEW warning");
+        assertThat(compare(old + "deny never_fires", revised + "deny never_fires")
+                        .fresh())
+                .containsExactly("never_fires second.rest");
+    }
+
+    @Test
+    void aNewWarningIsFoundBehindMoreThanAreListed() throws IOException {
+        String inputs = IntStream.range(0, 60).mapToObj(index -> "e" + index).collect(Collectors.joining(", "));
+        String text = PARTS + "module Open { input event %s } configuration A { instance m : Belt  instance o : Open }";
+
+        assertThat(compare(text.formatted(inputs), text.formatted(inputs + ", last"))
+                        .newWarnings())
+                .flatExtracting(Warning::subjects)
+                .containsExactly(new Warning.Subject("o.last", "A"));
+    }
+
+    @Test
+    void onlyNewFindingsCountWithNewOnly() throws IOException {
+        check(BROKEN_IN_B, BROKEN_IN_B).expect(1);
+        check(BROKEN_IN_B, BROKEN_IN_B, "--new-only").expect(0);
+        check(BROKEN_IN_B, BROKEN_IN_B.replace("A { instance m : Belt", "A { instance m : Jam"), "--new-only")
+                .expect(1);
+        check(BROKEN_IN_B, "module {", "--new-only").expect(2);
+        assertThat(Run.of("check", "--new-only", folder.resolve("old.tnces"))
+                        .expect(2)
+                        .err())
+                .contains("--new-only needs --against");
+    }
+
+    @Test
+    void stoppingAtAKnownFindingIsUnsure() throws IOException {
+        Path junit = folder.resolve("junit.xml");
+
+        assertThat(check(BROKEN_IN_B, BROKEN_IN_B, "--fail-fast", "--new-only", "--junit=" + junit)
+                        .expect(3)
+                        .out())
+                .contains("UNSURE: stopped at a known finding")
+                .doesNotContain("nothing new");
+        assertThat(Files.readString(junit)).contains("<error message=\"UNSURE");
+    }
+
+    @Test
+    void findingsThatAnOldModelWithoutAVerdictLacksAreOnlyPerhapsNew() throws IOException {
+        assertThat(check(ENDLESS, BROKEN_IN_B, "--new-only").expect(3).out())
+                .contains("UNSURE: the old model has no verdict, so these may be old: B.stays")
+                .doesNotContain("NEW");
+        check(ENDLESS, PARTS + "configuration A { instance m : Belt }", "--new-only")
+                .expect(0);
+    }
+
+    @Test
+    void aRevisionWithoutAVerdictLeavesAllUnchecked() throws IOException {
+        assertThat(compare(BROKEN_IN_B, ENDLESS).unchecked()).containsExactly("B.stays");
+    }
+
+    private Against compare(String old, String revised, String... options) throws IOException {
+        return check(old, revised, ObjectArrays.concat("--json", options))
+                .results()
+                .getFirst()
+                .against();
+    }
+
+    private Run check(String old, String revised, String... options) throws IOException {
+        Object[] command = {
+            "check",
+            "--cluster=",
+            "--threads=2",
+            "--data=" + folder.resolve("data"),
+            "--against=" + Files.writeString(folder.resolve("old.tnces"), old),
+            Files.writeString(folder.resolve("new.tnces"), revised)
+        };
+        return Run.of(ObjectArrays.concat(command, options, Object.class));
+    }
+}

@@ -2,6 +2,7 @@ package org.reachline.cluster;
 
 import java.util.Optional;
 import java.util.Set;
+import org.apache.commons.lang3.Strings;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
 
@@ -18,7 +19,38 @@ public record JobQuery(
         @Nullable Long sinceMillis,
         @Nullable Long untilMillis,
         @Nullable Long after,
-        int limit) {
+        int limit,
+        Search search) {
+    /**
+     * What a person looks for.
+     *
+     * @param job the whole id
+     * @param owner any part of the owner's name, in any case
+     * @param model likewise, of the model's name
+     */
+    public record Search(
+            @Nullable String job,
+            @Nullable String owner,
+            @Nullable String model) {
+        public static final Search ALL = new Search(null, null, null);
+
+        public boolean finds(String id, String jobOwner, String jobModel) {
+            return (job == null || job.equals(id))
+                    && (owner == null || Strings.CI.contains(jobOwner, owner))
+                    && (model == null || Strings.CI.contains(jobModel, model));
+        }
+    }
+
+    public JobQuery(
+            @Nullable String owner,
+            Set<Status> statuses,
+            @Nullable Long sinceMillis,
+            @Nullable Long untilMillis,
+            @Nullable Long after,
+            int limit) {
+        this(owner, statuses, sinceMillis, untilMillis, after, limit, Search.ALL);
+    }
+
     public static JobQuery newest(int limit) {
         return new JobQuery(null, Set.of(), null, null, null, limit);
     }
@@ -28,10 +60,10 @@ public record JobQuery(
         int left = limit - page.jobs().size();
         return page.next() == null || left <= 0
                 ? Optional.empty()
-                : Optional.of(new JobQuery(owner, statuses, sinceMillis, untilMillis, page.next(), left));
+                : Optional.of(new JobQuery(owner, statuses, sinceMillis, untilMillis, page.next(), left, search));
     }
 
-    /** Tests all but the status, which costs more to find out. */
+    /** Tests all but the search and the status, which costs more to find out. */
     public boolean admits(String jobOwner, long submittedMillis, long sequence) {
         return (owner == null || owner.equals(jobOwner))
                 && (sinceMillis == null || submittedMillis >= sinceMillis)

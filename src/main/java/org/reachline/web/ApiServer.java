@@ -40,6 +40,7 @@ public final class ApiServer implements AutoCloseable {
             "matrix",
             "night",
             "nodes",
+            "standing",
             "timeline",
             "verdicts");
 

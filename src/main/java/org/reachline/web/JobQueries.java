@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
 import org.reachline.cluster.JobQuery;
 
 /** A {@link JobQuery} as the parameters of an address. */
 final class JobQueries {
-    static final List<String> PARAMETERS = List.of("owner", "status", "since", "until", "after", "limit");
+    static final List<String> PARAMETERS =
+            List.of("owner", "status", "since", "until", "after", "limit", "job", "owner_contains", "model_contains");
 
     private static final int DEFAULT_JOBS = 500;
     private static final int MOST_JOBS = 5_000;
@@ -31,14 +33,19 @@ final class JobQueries {
                 parameters.time("since").orElse(null),
                 parameters.time("until").orElse(null),
                 parameters.number("after").orElse(null),
-                parameters.number("limit", DEFAULT_JOBS, MOST_JOBS));
+                parameters.number("limit", DEFAULT_JOBS, MOST_JOBS),
+                new JobQuery.Search(
+                        parameters.text("job").orElse(null),
+                        parameters.text("owner_contains").orElse(null),
+                        parameters.text("model_contains").orElse(null)));
     }
 
     static String write(JobQuery query) {
         StringJoiner parameters = new StringJoiner("&").add("limit=" + query.limit());
-        if (query.owner() != null) {
-            parameters.add("owner=" + URLEncoder.encode(query.owner(), UTF_8));
-        }
+        addText(parameters, "owner", query.owner());
+        addText(parameters, "job", query.search().job());
+        addText(parameters, "owner_contains", query.search().owner());
+        addText(parameters, "model_contains", query.search().model());
         if (!query.statuses().isEmpty()) {
             parameters.add("status=" + words(query.statuses().stream(), ","));
         }
@@ -52,6 +59,12 @@ final class JobQueries {
             parameters.add("after=" + query.after());
         }
         return parameters.toString();
+    }
+
+    private static void addText(StringJoiner parameters, String name, @Nullable String text) {
+        if (text != null) {
+            parameters.add(name + "=" + URLEncoder.encode(text, UTF_8));
+        }
     }
 
     private static Status status(String word) {

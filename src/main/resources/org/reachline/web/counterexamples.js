@@ -3,14 +3,13 @@ import { jobAddress, remember } from "./address.js";
 import { get, jobPath } from "./api.js";
 import { count, element } from "./dom.js";
 import { timeline } from "./timeline.js";
-import { findingName, judge } from "./verdicts.js";
+import { age, findingName, isNew, judge, propertyFailures, ruleOf } from "./verdicts.js";
 
 // Shows what the address asks for, or says why not. Only an address that asks for nothing gets the first finding.
 export function counterexamples(job, result, asked) {
   const findings = findingsOf(result);
   const stage = element("div");
-  const age = (name) => (result.against ? (result.against.new.includes(name) ? "new: " : "known: ") : "");
-  const options = [...findings.keys()].map((name) => new Option(age(name) + name, name));
+  const options = [...findings.keys()].map((name) => new Option(age(name, result.against) + name, name));
   const choice = element(
     "select",
     { id: "finding", ariaLabel: "Counterexample", onchange: () => show(choice.value) },
@@ -22,7 +21,7 @@ export function counterexamples(job, result, asked) {
     choice.value = finding;
     remember(jobAddress(job, { finding, step }));
     if (!findings.get(finding))
-      return say(`${finding} does not hold, and has no counterexample. See the properties below.`);
+      return say(`No path to show: ${propertyFailures(result).find((one) => one.finding === finding).message}.`);
     stage.replaceChildren(element("p", { className: "quiet" }, "Replaying…"));
     try {
       const story = await get(`${jobPath(job)}/timeline`, { finding });
@@ -36,11 +35,13 @@ export function counterexamples(job, result, asked) {
 
   choice.selectedIndex = -1;
   if (asked.finding !== undefined) {
-    if (findings.has(asked.finding)) show(asked.finding, asked.step);
+    const finding = [...findings.keys()].find((name) => name === asked.finding || ruleOf(name) === asked.finding);
+    if (finding) show(finding, asked.step);
     else say(`This revision has no finding called ${asked.finding}.`);
   } else if (asked.configuration !== undefined) {
     const row = result.configurations?.find(({ name }) => name === asked.configuration);
-    const { finding, words } = row ? judge(row, result.against) : {};
+    const failures = propertyFailures(result).map((failure) => failure.finding);
+    const { finding, words } = row ? judge(row, failures, result.against) : {};
     if (finding) show(finding);
     else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. Nothing was found in it.`);
     else say(`This revision has no verdict on a configuration called ${asked.configuration}.`);
@@ -52,14 +53,12 @@ export function counterexamples(job, result, asked) {
 
 // Returns each finding's counterexample by its name, the new ones first.
 function findingsOf(result) {
-  const traces = result.configurations?.flatMap((row) => row.counterexamples) ??
-    result.counterexamples ?? [result.counterexample];
+  const ofRow = (row) => row.counterexamples.filter(({ kind }) => kind !== "deadlock" || !row.deadlock_allowed);
+  const traces = result.configurations?.flatMap(ofRow) ?? result.counterexamples ?? [result.counterexample];
   const all = [
     ...traces.filter(Boolean).map((trace) => [findingName(trace), trace]),
-    ...(result.properties ?? [])
-      .filter(({ holds }) => !holds)
-      .map(({ name, counterexample }) => [name, counterexample]),
+    ...propertyFailures(result).map(({ finding, counterexample }) => [finding, counterexample]),
   ];
-  const fresh = new Set(result.against?.new);
-  return new Map(all.sort(([a], [b]) => fresh.has(b) - fresh.has(a)));
+  const fresh = ([name]) => isNew(name, result.against);
+  return new Map([...all.filter(fresh), ...all.filter((one) => !fresh(one))]);
 }

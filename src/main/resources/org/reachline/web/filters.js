@@ -1,42 +1,35 @@
 // The night's filters: their controls, and what they select.
+import { get } from "./api.js";
 import { element } from "./dom.js";
-import { findingsIn, isPending } from "./verdicts.js";
+import { needsAttention } from "./standing.js";
 
 const STATUSES = ["queued,running", "complete", "stopped", "invalid", "refused", "failed", "cancelled"];
 const AGES = { "12h": "Last 12 hours", "24h": "Last 24 hours", "72h": "Last 3 days", "168h": "Last week" };
 const HOUR_MILLIS = 3600000;
+const PAGE_JOBS = 1000;
 
-// Returns the findings that a revision answers for: with an old model to compare it with, only the new ones.
-export function ownFindings(job) {
-  return job.against ? job.against.new : [...job.verdicts.flatMap(findingsIn), ...job.findings];
+// Returns a page of the jobs that match, and where the next one starts. It looks through all jobs if it has to.
+export async function findJobs(filters, stillWanted) {
+  const jobs = [];
+  let next = filters.after;
+  do {
+    const listed = await get("jobs", { ...query(filters), after: next, limit: PAGE_JOBS });
+    jobs.push(...listed.jobs.filter((job) => !filters.attention || needsAttention(job)));
+    next = listed.next;
+  } while (filters.attention && next !== null && jobs.length < PAGE_JOBS && stillWanted());
+  return { jobs, next };
 }
 
-export function lacksVerdict(job) {
-  return !isPending(job) && job.status !== "complete" && job.status !== "stopped";
-}
-
-export function hasOwnFinding(job) {
-  return ownFindings(job).length > 0 || (job.status === "stopped" && !job.against);
-}
-
-// The server selects by owner, status and time.
-export function query({ owner, status, since, until, after }) {
+// The server selects by all but the need for attention.
+function query({ owner, model, status, since, until }) {
   const hours = /^(\d{1,5})h$/.exec(since)?.[1];
   return {
-    owner,
+    owner_contains: owner?.trim(),
+    model_contains: model?.trim(),
     status,
     until,
-    after,
     since: hours ? new Date(Date.now() - hours * HOUR_MILLIS).toISOString() : since,
   };
-}
-
-// A model matches by whole parts of its path, so that r1 is not r10.
-export function matches(job, { model, attention }) {
-  return (
-    (!model || `/${job.model}/`.includes(`/${model.replace(/^\/|\/$/g, "")}/`)) &&
-    (!attention || hasOwnFinding(job) || lacksVerdict(job))
-  );
 }
 
 export function filterControls(filters, owners, change) {
@@ -60,7 +53,7 @@ export function filterControls(filters, owners, change) {
     },
     owner,
     owners,
-    text("model", "Model", { placeholder: "folder or file" }),
+    text("model", "Model", { placeholder: "part of the path" }),
     choice(
       "status",
       "Status",

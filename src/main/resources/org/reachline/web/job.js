@@ -2,8 +2,9 @@
 import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
-import { count, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
-import { findingLinks, isPending, judge } from "./verdicts.js";
+import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
+import { doubt } from "./standing.js";
+import { age, findingLinks, isNew, isPending, judge, propertyFailures } from "./verdicts.js";
 
 const MOST_LINKS = 12;
 
@@ -24,14 +25,19 @@ export function jobView(root, job, choice) {
   const details = element("div");
   root.append(heading, pending, details);
 
+  let listed;
   return async () => {
     const result = await get(jobPath(job));
+    listed ??= (await get("jobs", { job })).jobs[0];
     redraw(
       heading,
       element("h1", {}, element("bdi", {}, result.model)),
+      listed
+        ? element("p", { id: "submitter" }, element("bdi", {}, listed.owner), `, ${date(listed.submitted_millis)}`)
+        : "",
       element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
       result.error ? element("pre", { className: "violated" }, result.error) : "",
-      result.against ? comparison(job, result.against) : "",
+      result.against ? comparison(job, result) : "",
       result.progress ? progress(result.progress) : "",
     );
     pending.hidden = !isPending(result);
@@ -65,11 +71,17 @@ function progress({ states, frontier }) {
   );
 }
 
-function comparison(job, against) {
+function comparison(job, result) {
+  const { against } = result;
+  const unsure = doubt(result);
+  const nothing = unsure ? "" : "no finding";
   const entries = [
-    ["New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : "nothing"],
+    ["Unsure", unsure && element("span", { className: "doubt violated" }, unsure)],
+    [against.error ? "Perhaps new" : "New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : nothing],
+    ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
     ["Edited", list(against.edits.length ? against.edits : ["nothing that changes the meaning"])],
     ["Fixed", against.fixed.join(", ")],
+    ["Unchecked", against.unchecked?.join(", ")],
     ["Known", against.known.length ? `${number(against.known.length)} that the old model has too` : ""],
     ["Old model", against.error],
   ];
@@ -94,27 +106,26 @@ function verdictBadge(job, { kind, words, finding }) {
 }
 
 function properties(job, result) {
-  const rows = result.properties.map(({ name, holds, value, location, message }) => {
-    const known = result.against?.known.includes(name);
-    const failure = {
-      kind: known ? "known" : "deadlock",
-      words: known ? "known: does not hold" : "does not hold",
-      finding: name,
-    };
-    const verdict = holds ? { kind: "ok", words: "holds" } : failure;
-    return [
-      rowHeading(name),
-      verdictBadge(job, verdict),
-      message ? warning({ location, message }) : value === undefined || value === null ? "" : number(value),
-    ];
-  });
+  const failed = (failure) => {
+    const { name, finding, configuration } = failure;
+    const kind = isNew(finding, result.against) ? "deadlock" : "known";
+    const words = `${age(finding, result.against)}fails${configuration ? ` in ${configuration}` : ""}`;
+    return [rowHeading(name), verdictBadge(job, { kind, words, finding }), warning(failure)];
+  };
+  const rows = [
+    ...propertyFailures(result).map(failed),
+    ...result.properties
+      .filter(({ holds }) => holds)
+      .map(({ name }) => [rowHeading(name), verdictBadge(job, { kind: "ok", words: "holds" }), ""]),
+  ];
   return table("properties", ["Property", "Verdict", ""], rows);
 }
 
 function configurations(job, result) {
+  const failures = propertyFailures(result).map((failure) => failure.finding);
   const rows = result.configurations.map((row) => [
     rowHeading(row.name),
-    verdictBadge(job, judge(row, result.against)),
+    verdictBadge(job, judge(row, failures, result.against)),
     numberCell(row.states),
     numberCell(row.edges),
     { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source,

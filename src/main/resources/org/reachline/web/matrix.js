@@ -1,13 +1,13 @@
 // A row for each revision, and a mark for its verdict in each configuration.
 import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
-import { hasOwnFinding, lacksVerdict } from "./filters.js";
-import { findingLinks, findingsIn, isPending, judge, VERDICTS } from "./verdicts.js";
+import { hasFindings, standing } from "./standing.js";
+import { findingLinks, isNew, isPending, judge, VERDICTS } from "./verdicts.js";
 
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
 const MOST_LINKS = 3;
-const WORST_FIRST = ["deadlock", "violated", "known", "ok", "unentered"];
+const WORST_FIRST = ["deadlock", "violated", "property", "known", "ok", "unentered"];
 
 export function legend() {
   const entries = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
@@ -65,23 +65,28 @@ function row(job, names) {
 
 function status(job) {
   const badge = (mood, words) => element("span", { className: `badge ${mood}` }, words);
-  if (isPending(job)) return badge("unentered", job.status);
-  if (lacksVerdict(job)) return badge("violated", job.status);
-  if (hasOwnFinding(job)) {
-    return badge(
-      "deadlock",
-      job.against ? `${job.against.new.length} new` : job.status === "stopped" ? "stopped" : "findings",
-    );
+  switch (standing(job)) {
+    case "unanswered":
+      return badge("violated", job.status);
+    case "new":
+      return badge("deadlock", `${job.against.new.length} new`);
+    case "unsure":
+      return badge("violated", job.status === "stopped" ? "stopped, unsure" : "unsure");
+    case "warned":
+      return badge("violated", count(job.against.new_warnings.length, "new warning"));
+    case "uncompared":
+      return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
+    case "fine":
+      return hasFindings(job) ? badge("known", "nothing new") : badge("ok", "ok");
+    default:
+      return badge("unentered", job.status);
   }
-  if (job.status === "stopped") return badge("known", "stopped");
-  const known = job.findings.length > 0 || job.verdicts.some((verdict) => findingsIn(verdict).length > 0);
-  return known ? badge("known", "nothing new") : badge("ok", "ok");
 }
 
 function others(job, names) {
-  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.against).kind);
+  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.findings, job.against).kind);
   const rest = job.verdicts.filter(({ name }) => !names.has(name)).sort((a, b) => rank(a) - rank(b));
-  const fresh = job.findings.filter((finding) => !job.against || job.against.new.includes(finding));
+  const fresh = job.findings.filter((finding) => isNew(finding, job.against));
   return element(
     "span",
     { className: "others" },
@@ -93,10 +98,10 @@ function others(job, names) {
 }
 
 function mark(job, verdict) {
-  const { kind, sign, words, finding } = judge(verdict, job.against);
+  const { kind, sign, words, finding } = judge(verdict, job.findings, job.against);
   const title = `${verdict.name}: ${words}, ${count(verdict.states, "state")}`;
   const href = jobAddress(job.job, finding ? { finding } : { configuration: verdict.name });
   // The keyboard reaches the same links on the revision's page, without passing thousands of marks.
-  const tabIndex = kind === "deadlock" || kind === "violated" ? 0 : -1;
+  const tabIndex = finding && kind !== "known" ? 0 : -1;
   return element("a", { className: `mark ${kind}`, href, title, ariaLabel: title, tabIndex }, sign);
 }

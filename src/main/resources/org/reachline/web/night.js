@@ -1,76 +1,104 @@
 // The night at a glance: how far it has come, who broke what, and every revision's verdicts.
 import { address, jobAddress, remember } from "./address.js";
 import { get } from "./api.js";
-import { element, number, redraw, rowHeading, table, tile } from "./dom.js";
-import { filterControls, hasOwnFinding, lacksVerdict, matches, ownFindings, query } from "./filters.js";
+import { count, element, number, redraw, rowHeading, table, tile } from "./dom.js";
+import { filterControls, findJobs } from "./filters.js";
 import { legend, matrix, revisionLink } from "./matrix.js";
+import { doubt, standing } from "./standing.js";
 import { findingLinks, isPending } from "./verdicts.js";
 
-const PAGE_JOBS = 1000;
-const MOST_NEWS = 15;
 const MOST_LINKS = 3;
+
+// A search through all jobs may take seconds, so the next one waits this many times as long.
+const REST_FACTOR = 4;
 
 export function nightView(root, filters) {
   const summary = element("section");
-  const news = element("section", { className: "scroll" });
+  const broken = troubleList("What broke", "news", "New findings");
+  const unsure = troubleList("To look into", "doubts", "Why");
+  const errors = troubleList("Without a verdict", "errors", "Error");
   const grid = element("div", { className: "scroll tall" });
   const pages = element("p", { className: "controls" });
   const owners = element("datalist", { id: "owners" });
   const knownOwners = new Set();
+  let restUntil = 0;
   const controls = filterControls(filters, owners, (name, value) => {
     filters = { ...filters, [name]: value, after: "" };
     remember(address("", filters));
     // The next refresh repeats the request, and reports it if it fails.
     refresh().catch(() => {});
   });
-  root.append(controls, summary, news, element("h2", {}, "All verdicts"), legend(), grid, pages);
+  root.append(
+    controls,
+    summary,
+    broken.node,
+    errors.node,
+    unsure.node,
+    element("h2", {}, "All verdicts"),
+    legend(),
+    grid,
+    pages,
+  );
 
   async function refresh() {
     const asked = filters;
-    const [listed, status] = await Promise.all([get("jobs", { ...query(asked), limit: PAGE_JOBS }), get("status")]);
-    if (asked !== filters) return;
-    const jobs = listed.jobs.filter((job) => matches(job, filters));
+    const started = performance.now();
+    const stillWanted = () => asked === filters && root.isConnected;
+    const [{ jobs, next }, status] = await Promise.all([findJobs(asked, stillWanted), get("status")]);
+    if (!stillWanted()) return;
+    restUntil = asked.attention ? performance.now() + REST_FACTOR * (performance.now() - started) : 0;
     const filtered = Object.values(filters).some(Boolean);
-    for (const job of listed.jobs) knownOwners.add(job.owner);
+    for (const job of jobs) knownOwners.add(job.owner);
     redraw(
       owners,
       [...knownOwners].sort().map((owner) => new Option(owner)),
     );
     redraw(summary, progress(jobs, status));
-    redraw(news, whatBroke(jobs));
+    const having = (...standings) => jobs.filter((job) => standings.includes(standing(job)));
+    broken.show(having("new"), (job) => findingLinks(job.job, job.against.new, MOST_LINKS));
+    errors.show(
+      having("unanswered").filter((job) => job.status !== "cancelled"),
+      (job) => [
+        element("a", { href: jobAddress(job.job) }, `${job.status}: ${job.error ?? ""} `),
+        findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
+      ],
+    );
+    unsure.show([...having("unsure"), ...having("warned")], (job) =>
+      element("a", { href: jobAddress(job.job) }, doubt(job) || newWarnings(job.against)),
+    );
     const empty = filtered ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
     redraw(grid, jobs.length ? matrix(jobs) : element("p", {}, empty));
     redraw(
       pages,
       filters.after ? element("a", { href: address("", { ...filters, after: "" }) }, "Newest jobs") : "",
-      listed.next === null
-        ? ""
-        : element("a", { id: "older", href: address("", { ...filters, after: listed.next }) }, "Older jobs"),
+      next === null ? "" : element("a", { id: "older", href: address("", { ...filters, after: next }) }, "Older jobs"),
     );
   }
-  return refresh;
+  return () => performance.now() >= restUntil && refresh();
 }
 
 // Every revision is in exactly one tile.
 function progress(jobs, { nodes, lost }) {
-  const pending = jobs.filter(isPending);
-  const running = pending.filter((job) => job.status === "running").length;
-  const unanswered = jobs.filter(lacksVerdict).length;
-  const answered = jobs.filter((job) => !isPending(job) && !lacksVerdict(job));
-  const broken = answered.filter(hasOwnFinding).length;
-  const compared = answered.some((job) => job.against);
-  const done = jobs.length - pending.length;
+  const standings = jobs.map(standing);
+  const total = (wanted) => standings.filter((one) => one === wanted).length;
+  const trouble = (wanted, label, mood) => tile(number(total(wanted)), label, total(wanted) ? mood : "");
+  const ifAny = (wanted, ...look) => (total(wanted) ? trouble(wanted, ...look) : "");
+  const compared = jobs.some((job) => job.against);
+  const done = jobs.filter((job) => !isPending(job)).length;
   return [
     element("h1", {}, `${number(done)} of ${number(jobs.length)} revisions done`),
     element("progress", { max: Math.max(1, jobs.length), value: done }),
     element(
       "div",
       { className: "tiles" },
-      tile(number(broken), compared ? "with new findings" : "with findings", broken ? "deadlock" : ""),
-      tile(number(unanswered), "without a verdict", unanswered ? "violated" : ""),
-      tile(number(answered.length - broken), compared ? "nothing new" : "ok", "ok"),
-      tile(number(running), "running"),
-      tile(number(pending.length - running), "queued"),
+      compared ? trouble("new", "with new findings", "deadlock") : trouble("uncompared", "with findings", "deadlock"),
+      trouble("unanswered", "without a verdict", "violated"),
+      ifAny("unsure", "unsure", "violated"),
+      ifAny("warned", "with new warnings", "violated"),
+      compared ? ifAny("uncompared", "with findings, not compared", "known") : "",
+      tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
+      tile(number(total("running")), "running"),
+      tile(number(total("queued")), "queued"),
       tile(
         number(nodes.length),
         lost.length ? `nodes up, ${number(lost.length)} lost` : "nodes up",
@@ -80,29 +108,25 @@ function progress(jobs, { nodes, lost }) {
   ];
 }
 
-function whatBroke(jobs) {
-  // Without an old model nearly every revision of a failing plant would be listed.
-  const compared = jobs.some((job) => job.against);
-  const broke = (job) => compared && ownFindings(job).length > 0;
-  const troubled = [
-    ...jobs.filter(broke),
-    ...jobs.filter((job) => !broke(job) && lacksVerdict(job) && job.status !== "cancelled"),
-  ];
-  if (!troubled.length) return [];
-  const rows = troubled
-    .slice(0, MOST_NEWS)
-    .map((job) => [
+// Lists all of some revisions, in a box that keeps its scroll position.
+function troubleList(title, className, column) {
+  const heading = element("h2");
+  const box = element("div", { className: "scroll short", tabIndex: 0 });
+  const node = element("section", { hidden: true }, heading, box);
+  function show(jobs, describe) {
+    node.hidden = !jobs.length;
+    heading.textContent = `${title}: ${count(jobs.length, "revision")}`;
+    const rows = jobs.map((job) => [
       rowHeading(revisionLink(job)),
       element("bdi", {}, job.owner),
-      broke(job)
-        ? findingLinks(job.job, ownFindings(job), MOST_LINKS)
-        : element("a", { href: jobAddress(job.job) }, `${job.status}: ${job.error ?? ""}`),
+      describe(job),
       job.against?.modules.join(", "),
     ]);
-  const rest = troubled.length - rows.length;
-  return [
-    element("h2", {}, "What broke"),
-    table("news", ["Revision", "Owner", "New findings, or the error", "Edited"], rows),
-    rest ? element("p", {}, `And ${number(rest)} more: choose an owner, or only what needs attention.`) : "",
-  ];
+    redraw(box, jobs.length ? table(className, ["Revision", "Owner", column, "Edited"], rows) : "");
+  }
+  return { node, show };
+}
+
+function newWarnings({ new_warnings: [first, ...rest] }) {
+  return `new warning: ${first.message}${rest.length ? `, and ${number(rest.length)} more` : ""}`;
 }

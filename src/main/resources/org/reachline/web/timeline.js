@@ -71,8 +71,14 @@ export function timeline({ title, moments, ending, suspects }, loop, firstStep, 
 // The likeliest modules are spelled out, and the others are one click away.
 function cause(title, ending, suspects) {
   const stuck = suspects.filter(({ reasons }) => reasons.length);
-  const lines = (some, most) =>
-    list(some.map(({ module, reasons }) => [element("b", {}, module), `: ${reasons.slice(0, most).join("; ")}`]));
+  // Marking every module would tell nothing.
+  const telling = !suspects.every((suspect) => suspect.cause);
+  const line = (suspect, most) => [
+    element("b", {}, suspect.module),
+    `: ${suspect.reasons.slice(0, most).join("; ")}`,
+    ...(telling && suspect.cause ? [" ", element("span", { className: "badge violated cause" }, "likely cause")] : []),
+  ];
+  const lines = (some, most) => list(some.map((suspect) => line(suspect, most)));
   const shortened = stuck.length > MOST_SUSPECTS || stuck.some(({ reasons }) => reasons.length > MOST_REASONS);
   return element(
     "div",

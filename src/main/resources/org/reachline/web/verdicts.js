@@ -6,6 +6,7 @@ export const VERDICTS = {
   ok: { sign: "✓", words: "ok" },
   deadlock: { sign: "D", words: "deadlock" },
   violated: { sign: "I", words: "invariant violated" },
+  property: { sign: "P", words: "property fails" },
   known: { sign: "D", words: "known from the old model" },
   unentered: { sign: "·", words: "never entered" },
 };
@@ -14,29 +15,64 @@ export function isPending(job) {
   return job.status === "queued" || job.status === "running";
 }
 
-export function findingName({ kind, configuration, invariant }) {
-  return kind === "deadlock" ? `deadlock in ${configuration}` : `${configuration}.${invariant}`;
+export function findingName({ kind, configuration, invariant, property, subject }) {
+  if (kind === "invariant") return `${configuration}.${invariant}`;
+  return [kind === "deadlock" ? kind : property, subject, configuration && `in ${configuration}`]
+    .filter(Boolean)
+    .join(" ");
 }
 
-export function findingsIn({ name, deadlock, violated }) {
-  const violations = violated.map((invariant) => findingName({ configuration: name, invariant }));
-  return deadlock ? [findingName({ kind: "deadlock", configuration: name }), ...violations] : violations;
+// A property's name alone stands for all its failures, as it does in results that an earlier release stored.
+export function ruleOf(finding) {
+  return finding.split(" ")[0];
+}
+
+export function isNew(finding, against) {
+  return !against || against.new.includes(finding) || against.new.includes(ruleOf(finding));
+}
+
+// Returns the word that goes before a finding.
+export function age(finding, against) {
+  if (!against) return "";
+  if (!isNew(finding, against)) return "known: ";
+  return against.error ? "perhaps new: " : "new: ";
+}
+
+// Returns each failure of a result's properties, with its name as a finding.
+export function propertyFailures({ properties = [] }) {
+  return properties
+    .filter(({ holds }) => !holds)
+    .flatMap((property) => [property, ...(property.further ?? [])])
+    .map((failure) => ({ ...failure, finding: findingName({ ...failure, property: failure.name }) }));
+}
+
+// Returns a configuration's findings, given the names of all the properties' failures.
+export function findingsIn({ name, deadlock, deadlock_allowed, violated }, failures) {
+  const found = (kind, words, finding) => ({ kind, words, finding });
+  return [
+    ...(deadlock && !deadlock_allowed
+      ? [found("deadlock", "deadlock", findingName({ kind: "deadlock", configuration: name }))]
+      : []),
+    ...violated.map((invariant) =>
+      found("violated", `violates ${invariant}`, findingName({ kind: "invariant", configuration: name, invariant })),
+    ),
+    ...failures
+      .filter((finding) => finding.endsWith(` in ${name}`))
+      .map((finding) => found("property", `fails ${ruleOf(finding)}`, finding)),
+  ];
 }
 
 // Returns how to show a configuration, and the finding that it leads to: a new one if there is one.
-export function judge(configuration, against) {
-  const all = findingsIn(configuration);
-  const fresh = against ? all.filter((finding) => against.new.includes(finding)) : all;
-  const finding = fresh[0] ?? all[0];
-  if (!finding) {
+export function judge(configuration, failures, against) {
+  const all = findingsIn(configuration, failures);
+  if (!all.length) {
     const kind = configuration.states > 0 ? "ok" : "unentered";
-    return { kind, ...VERDICTS[kind] };
+    return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };
   }
-  const kind = configuration.deadlock && finding === all[0] ? "deadlock" : "violated";
-  const causes = configuration.violated.map((name) => `violates ${name}`);
-  if (configuration.deadlock) causes.unshift("deadlock");
-  const age = against ? (fresh.length ? "new: " : "known: ") : "";
-  return { kind: fresh.length ? kind : "known", sign: VERDICTS[kind].sign, words: age + causes.join(", "), finding };
+  const fresh = all.find(({ finding }) => isNew(finding, against));
+  const { kind, finding } = fresh ?? all[0];
+  const words = age(finding, against) + [...new Set(all.map((one) => one.words))].join(", ");
+  return { kind: fresh ? kind : "known", sign: VERDICTS[kind].sign, words, finding };
 }
 
 export function findingLinks(job, findings, most = Infinity) {

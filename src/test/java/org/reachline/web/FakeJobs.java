@@ -101,7 +101,9 @@ final class FakeJobs implements JobService {
         for (int index = 0; index < ids.size(); index++) {
             JobSummary job = summary(ids.get(index));
             long sequence = (long) ids.size() - index;
-            if (query.admits(job.owner(), job.submittedMillis(), sequence) && query.admits(job.status())) {
+            if (query.admits(job.owner(), job.submittedMillis(), sequence)
+                    && query.admits(job.status())
+                    && query.search().finds(job.job(), job.owner(), job.model())) {
                 if (page.size() == Math.min(query.limit(), PAGE_JOBS)) {
                     return CompletableFuture.completedFuture(new JobPage(page, sequence + 1));
                 }

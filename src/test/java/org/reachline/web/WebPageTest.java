@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
@@ -44,6 +46,18 @@ class WebPageTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
     private static final FakeJobs JOBS = new FakeJobs();
 
+    private static final String STANDSTILL = """
+            module Gate { input event go  place idle = 1, waiting  transition start : idle[1, inf] -> waiting
+              transition pass : waiting -> idle on go }
+            module Drive { output event go = run  place ready = 1, stuck
+              transition jam : ready -> stuck  transition run : ready[5, inf] -> ready }
+            configuration Night { instance gate : Gate  instance drive : Drive  connect drive.go -> gate.go }
+            switch again : Night -> Night keep all
+            """;
+    private static final Set<String> STANDING_JOBS = Set.of("pusher", "revised", "many", "broken");
+
+    private static Result standstill;
+    private static Result stoppedAtStandstill;
     private static ApiServer server;
     private static ChromeDriver browser;
 
@@ -63,6 +77,9 @@ class WebPageTest {
             JOBS.results.put("revised", Against.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
             add(checker, "many", "r10/main.tnces", manyConfigurations());
             add(checker, "broken", "broken.tnces", "import \"" + MARKUP + "\"");
+            CheckOptions failFast = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, true, 5_000);
+            standstill = check(checker, STANDSTILL, CheckOptions.DEFAULT);
+            stoppedAtStandstill = check(checker, STANDSTILL, failFast);
         }
 
         server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), true);
@@ -88,6 +105,7 @@ class WebPageTest {
 
     @BeforeEach
     void reset() {
+        JOBS.results.keySet().retainAll(STANDING_JOBS);
         JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
         resize(1400);
     }
@@ -123,10 +141,15 @@ class WebPageTest {
     @Test
     void theNightLeadsWithWhatIsNewAndTheRevisionWithItsEditAndItsCause() {
         open("/");
-        assertThat(find(".news").getText()).contains("r1/main.tnces\nadam", "deadlock in Fast", "invalid: ");
+        assertThat(find(".news").getText())
+                .contains("r1/main.tnces\nadam", "deadlock in Fast")
+                .doesNotContain("r10/", MARKUP);
+        assertThat(find(".errors").getText()).contains("invalid: ");
+        assertThat(find(".tiles").getText()).contains("1\nwith new findings", "2\nwith findings, not compared");
 
         find(".news a[href*=revised].badge").click();
-        assertThat(find("#ending li").getText()).isEqualTo("ctl: go waits for a condition input that is not connected");
+        assertThat(find("#ending li").getText())
+                .isEqualTo("ctl: go waits for a condition input that is not connected likely cause");
         assertThat(find("#against").getText())
                 .contains("Fast: removed connect cyl.home -> ctl.home", "deadlock in Slow");
         assertThat(find("main").getText())
@@ -135,16 +158,67 @@ class WebPageTest {
     }
 
     @Test
-    void filtersAreExactAndLiveInTheAddress() {
-        open("/#/?owner=ada");
-        assertThat(find(".matrix").getText()).contains("r10/").doesNotContain("r1/");
+    void filtersTakeAnyPartInAnyCaseAndLiveInTheAddress() {
+        open("/#/?owner=DAM");
+        assertThat(find(".matrix").getText()).contains("r1/").doesNotContain("r10/");
 
         open("/");
-        find("#model").sendKeys("r1");
+        find("#model").sendKeys("R1/ma");
         find(".matrix tbody tr:only-child a[href*=revised]");
         browser.navigate().refresh();
         assertThat(find(".matrix").getText()).contains("r1/", "1970-01-0").doesNotContain("r10/");
-        assertThat(find("#model").getDomProperty("value")).isEqualTo("r1");
+        assertThat(find("#model").getDomProperty("value")).isEqualTo("R1/ma");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"model=broken", "attention=1"})
+    void filtersLookBeyondTheNewestThousandJobs(String filter) {
+        for (int index = 0; index < 1_010; index++) {
+            JOBS.results.put(
+                    "a" + index, new Result.Pending("queued.tnces", "a" + index, Status.QUEUED, Progress.NONE));
+        }
+
+        open("/#/?" + filter);
+
+        assertThat(find(".matrix").getText()).contains("broken.tnces").doesNotContain("queued.tnces");
+    }
+
+    @Test
+    void noErrorIsLeftOut() {
+        for (int index = 0; index < 40; index++) {
+            JOBS.results.put("e" + index, new Result.Unanswered("e.tnces", "e" + index, Status.FAILED, "no memory"));
+        }
+
+        open("/");
+
+        assertThat(browser.findElements(By.cssSelector(".errors tbody tr"))).hasSize(41);
+    }
+
+    @Test
+    void aJobThatStoppedAtAKnownPropertyIsUnsureAndShowsItsOwnerAndCause() {
+        Sources sources = Models.sources(STANDSTILL);
+        addStandstill(Against.add(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
+
+        open("/");
+        assertThat(find(".tiles").getText()).contains("1\nunsure", "0\nnothing new");
+        assertThat(find(".doubts").getText()).contains("stopped at a known finding");
+
+        open("/#/jobs/night?finding=no_standstill");
+        assertThat(find("#ending li:has(.cause)").getText()).startsWith("drive: ");
+        assertThat(find("#finding").getText().strip()).isEqualTo("known: no_standstill in Night");
+        assertThat(find("#submitter").getText()).startsWith("Grace, 1970");
+        assertThat(find("#against").getText()).contains("stopped at a known finding");
+    }
+
+    @Test
+    void aConfigurationInWhichAPropertyFailsIsNotMarkedOk() {
+        addStandstill(standstill);
+
+        open("/");
+        find(".matrix .mark.property[href*=night]").click();
+
+        assertThat(find("#ending h3").getText()).startsWith("Property no_standstill fails in Night");
+        assertThat(find(".configurations").getText()).contains("fails no_standstill");
     }
 
     @Test
@@ -249,6 +323,19 @@ class WebPageTest {
                 checker.check(name, () -> ModelReader.parse(sources), CheckOptions.DEFAULT)
                         .result()
                         .join());
+    }
+
+    private static Result check(LocalChecker checker, String text, CheckOptions options) {
+        return checker.check("night.tnces", () -> ModelReader.parse(Models.sources(text)), options)
+                .result()
+                .join();
+    }
+
+    private static void addStandstill(Result result) {
+        JOBS.submissions.put(
+                "night",
+                new Submission("night", "Grace", "night.tnces", Models.sources(STANDSTILL), CheckOptions.DEFAULT));
+        JOBS.results.put("night", result);
     }
 
     private static String manyConfigurations() {

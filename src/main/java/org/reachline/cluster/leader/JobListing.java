@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
 
 /**
@@ -25,10 +26,9 @@ public record JobListing(List<JobView> views, @Nullable Long next) {
         long lastSequence = Objects.requireNonNullElse(query.after(), Long.MAX_VALUE);
         for (Iterator<LedgerEntry> entries = newest.iterator(); entries.hasNext(); ) {
             LedgerEntry entry = entries.next();
-            if (!query.admits(
-                    entry.job().owner(),
-                    entry.job().submittedMillis(),
-                    entry.job().sequence())) {
+            JobRecord job = entry.job();
+            if (!query.admits(job.owner(), job.submittedMillis(), job.sequence())
+                    || !query.search().finds(job.id(), job.owner(), job.model())) {
                 continue;
             }
             if (entry.ended().isDone() && !query.admits(entry.ended().join().status())) {
@@ -41,7 +41,7 @@ public record JobListing(List<JobView> views, @Nullable Long next) {
                 }
                 views.add(view);
                 bytes += view.roughBytes();
-                lastSequence = entry.job().sequence();
+                lastSequence = job.sequence();
             }
         }
         return new JobListing(views, null);

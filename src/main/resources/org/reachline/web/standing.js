@@ -1,0 +1,31 @@
+// Where a revision stands as a whole. The command line judges a comparison in the same way.
+import { count } from "./dom.js";
+import { findingsIn, isPending } from "./verdicts.js";
+
+// Every job has exactly one of these.
+export function standing(job) {
+  const { status, against } = job;
+  if (isPending(job)) return status;
+  if (status !== "complete" && status !== "stopped") return "unanswered";
+  if (!against) return status === "stopped" || hasFindings(job) ? "uncompared" : "fine";
+  if (doubt(job)) return "unsure";
+  if (against.new.length) return "new";
+  return against.new_warnings?.length ? "warned" : "fine";
+}
+
+export function hasFindings(job) {
+  return job.findings.length > 0 || job.verdicts.some((verdict) => findingsIn(verdict, []).length > 0);
+}
+
+export function needsAttention(job) {
+  return !isPending(job) && standing(job) !== "fine";
+}
+
+// Says why a comparison cannot tell whether the revision broke anything, if it cannot.
+export function doubt({ status, against }) {
+  if (against.new.length) return against.error ? "the old model has no verdict, so the findings may be old" : "";
+  if (status === "stopped") return "stopped at a known finding, so the rest is not checked";
+  if (status !== "complete") return "the check did not finish";
+  const unchecked = against.unchecked?.length;
+  return unchecked ? `no longer checks ${count(unchecked, "finding")} of the old model` : "";
+}

@@ -6,7 +6,7 @@ import org.reachline.compose.Budget;
 import org.reachline.task.NoVerdictException;
 
 /**
- * The budget of a composition that the user has asked for. It ends one that has worked for two minutes, plus a little
+ * The budget of a composition with no search beside it. It ends one that has worked for its allowance, plus a little
  * for each state that it has found. One thread uses it.
  */
 final class CompositionAlone implements Budget {
@@ -16,10 +16,16 @@ final class CompositionAlone implements Budget {
     private final PlannedRun run;
     private final LongSupplier lapNanos;
     private final long maxStates;
+    private final Duration allowance;
     private Duration worked = Duration.ZERO;
 
     /** {@code lapNanos} gives the time worked since it was last asked. */
     CompositionAlone(PlannedRun run, LongSupplier lapNanos, long maxStates) {
+        this(run, lapNanos, maxStates, ALLOWANCE);
+    }
+
+    CompositionAlone(PlannedRun run, LongSupplier lapNanos, long maxStates, Duration allowance) {
+        this.allowance = allowance;
         this.run = run;
         this.lapNanos = lapNanos;
         this.maxStates = maxStates;
@@ -30,7 +36,7 @@ final class CompositionAlone implements Budget {
         run.throwIfCancelled();
         worked = worked.plusNanos(lapNanos.getAsLong());
         run.showComposition(worked.toMillis(), true);
-        if (worked.minus(ALLOWANCE).toNanos() > NANOS_PER_STATE * Math.min(statesKnown, maxStates)) {
+        if (worked.minus(allowance).toNanos() > NANOS_PER_STATE * Math.min(statesKnown, maxStates)) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "composition gave up: it has taken " + worked.toSeconds()

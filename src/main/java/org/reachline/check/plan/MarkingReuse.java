@@ -35,10 +35,7 @@ final class MarkingReuse {
         }
     }
 
-    /**
-     * Returns nothing if the markings are not stored, do not settle the task, or leave too little memory for the paths.
-     * Another method may need less.
-     */
+    /** Returns nothing if the markings are not stored, or do not settle the task. A lack of memory costs only traces. */
     Optional<Answer> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
         try {
@@ -46,7 +43,6 @@ final class MarkingReuse {
                     .map(kept -> new MarkingQuery(task, dynamics.numbering(), kept))
                     .filter(MarkingQuery::isExact)
                     .map(query -> new Outcome(true, query.shares(), trace(task, query.sightings(), run), Work.NONE))
-                    .filter(Outcome::definitive)
                     .map(Answer::reusing);
         } finally {
             run.endTracing();

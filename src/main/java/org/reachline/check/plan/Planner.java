@@ -39,6 +39,8 @@ public final class Planner implements AutoCloseable {
     /** Composition recurses once or more for each component. */
     private static final long STACK_BYTES = 256L << 20;
 
+    private static final Duration COMPOSING_FOR_PATHS = Duration.ofSeconds(10);
+
     private final MemoryPool memory;
     private final StoredResults results;
     private final Composer composer;
@@ -156,13 +158,26 @@ public final class Planner implements AutoCloseable {
         Optional<Forecast> forecast = history.forecast(profile);
         Optional<Answer> queried = forecast.filter(past -> !past.composed()).flatMap(_ -> markings.answer(task, run));
         if (queried.isPresent()) {
-            return queried.orElseThrow();
+            Answer known = queried.orElseThrow();
+            return known.outcome().definitive()
+                    ? known
+                    : composeForPaths(task, run).orElse(known);
         }
         Answer answer = race(task, profile, forecast, options, run);
         if (answer.source() == Source.EXPLORED) {
             markings.keep(bytes, answer.outcome(), run.markings());
         }
         return answer;
+    }
+
+    /** A search would seek the paths in the same way and memory that have failed, but composition may need far less. */
+    private Optional<Answer> composeForPaths(Task task, PlannedRun run) {
+        try {
+            return Optional.of(compose(task, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS)));
+        } catch (RuntimeException | VirtualMachineError gaveUp) {
+            run.throwIfCancelled();
+            return Optional.empty();
+        }
     }
 
     private Answer race(

@@ -74,7 +74,7 @@ final class MarkingReuseTest {
     }
 
     @Test
-    void thePlannerAnswersAnEditedInvariantWithNeitherMethod() {
+    void thePlannerAnswersAnEditedInvariantWithNeitherMethodInAnyMemory() {
         Task edited = Task.of(Models.parse(Models.PUSHER.replace("not ctl.holding or cyl.extended", "not ctl.worn")));
         Task original = Task.of(Models.parse(Models.PUSHER));
         try (TaskHistory history = new TaskHistory(store)) {
@@ -83,25 +83,17 @@ final class MarkingReuseTest {
         // With no memory of its own, the first planner cannot compose.
         assertThat(plan(original, new MemoryPool(0)).source()).isEqualTo(Source.EXPLORED);
 
+        Outcome starved = plan(edited, new MemoryPool(0)).outcome();
         Answer answer = plan(edited, memory);
 
+        assertThat(starved.shares()).isEqualTo(answer.outcome().shares());
+        assertThat(starved.witnesses())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(answer.outcome().witnesses().stream()
+                        .map(witness -> Witness.untraced(witness.goal(), Witness.Path.NOT_FOUND))
+                        .toList());
         assertThat(answer.source()).isEqualTo(Source.STORED);
         assertThat(answer.outcome().work().exploredStates()).isZero();
-        Outcomes.assertRight(edited, CanonicalTask.of(edited).restore(answer.outcome()));
-    }
-
-    @Test
-    void withoutMemoryForItsPathsAnEditedInvariantIsExplored() {
-        Task edited = Task.of(Models.parse(Models.PUSHER.replace("not ctl.holding or cyl.extended", "not ctl.worn")));
-        Task original = Task.of(Models.parse(Models.PUSHER));
-        try (TaskHistory history = new TaskHistory(store)) {
-            history.record(TaskProfile.of(original), new Forecast(false, 60_000, 1));
-        }
-        plan(original, new MemoryPool(0));
-
-        Answer answer = plan(edited, new MemoryPool(0));
-
-        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
         Outcomes.assertRight(edited, CanonicalTask.of(edited).restore(answer.outcome()));
     }
 

@@ -6,7 +6,6 @@ import static org.reachline.clocks.Sets.INFINITY;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -133,13 +132,13 @@ public final class ClockSets {
      * Returns the rule by which time passes until a member lies in one of the boxes {@code due}.
      *
      * @param stops the value at which each level's clock stops
-     * @param active the boxes whose moments are wanted, which cover the due ones; null if every moment is
+     * @param active the boxes whose moments are wanted, which cover the due ones
      */
-    public WaitRule waitRule(long[] stops, List<Box> due, @Nullable List<Box> active) {
+    public WaitRule waitRule(long[] stops, List<Box> due, List<Box> active) {
         return WaitRules.build(interner, stops, due, active);
     }
 
-    /** Returns every wanted moment that the members of a set pass, their own values included, and perhaps others. */
+    /** Returns every wanted moment that the members of a set pass, their first and last included, and perhaps others. */
     public int moments(int set, WaitRule rule) {
         return set == EMPTY ? EMPTY : elapse.moments(set, rule);
     }
@@ -162,6 +161,10 @@ public final class ClockSets {
     /** Returns the values of a member that has some property. {@code anyHas} tells whether a subset has such a member. */
     public long[] pick(int set, IntPredicate anyHas) {
         return new MemberSearch(store, stack).find(set, anyHas);
+    }
+
+    public Members members() {
+        return new Members(store, stack);
     }
 
     /** Returns a set with one more level on top, which holds a number. */

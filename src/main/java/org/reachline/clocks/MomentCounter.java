@@ -38,6 +38,8 @@ final class MomentCounter {
     private long[] pool;
     private int poolEnd;
     private long blockStart;
+    /** The work of the present count. Once it exceeds the set's size, the later waits are counted by members. */
+    private long runs;
 
     /** The row that one level of the recursion is adding up. */
     private static final class Sums {
@@ -62,7 +64,11 @@ final class MomentCounter {
     /** Throws {@link ArithmeticException} if the count overflows a long. */
     long count(int set, MomentQuery query, Interval waits) {
         long total = 0;
+        runs = 0;
         for (blockStart = waits.low(); set != EMPTY && blockStart <= waits.high() && blockStart < INFINITY; ) {
+            if (runs > 0 && runs > store.size(set)) {
+                return Math.addExact(total, MemberCounter.count(store, set, query, blockStart, waits.high()));
+            }
             int row = row(set, query, 0);
             long first = pool[row + FIRST];
             for (long wait = first, last = Math.min(pool[row + LAST], waits.high() - blockStart);
@@ -126,6 +132,7 @@ final class MomentCounter {
     }
 
     private void addRun(long low, long high, long deadline, int child, MomentQuery query, int depth) {
+        runs++;
         Interval guard = query.level.guard();
         long shortest = Math.max(blockStart, guard.low() - high);
         long longest = Math.min(untilValue(guard.high(), low), Math.max(0, untilValue(deadline, low)));

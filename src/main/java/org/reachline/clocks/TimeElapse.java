@@ -12,7 +12,6 @@ import static org.reachline.clocks.Sets.UNIT;
 import static org.reachline.clocks.Sets.child;
 import static org.reachline.clocks.Sets.end;
 
-import org.jspecify.annotations.Nullable;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -94,15 +93,24 @@ final class TimeElapse {
 
     /** Returns for how long nothing can happen to a set that lies below this value of a rule's level. */
     private long idleTime(int below, long value, WaitRule rule) {
-        Activity activity = rule.activity;
-        long own = activity == null ? 0 : activity.distance(value, value);
-        return activity == null || own == 0 ? 0 : Math.min(own, idleTime(below, activity.next));
+        long least = rule.activities.length == 0 ? 0 : INFINITY;
+        for (int index = 0; index < rule.activities.length && least > 0; index++) {
+            least = Math.min(least, idleTime(value, value, below, rule.activities[index]));
+        }
+        return least;
     }
 
-    private long idleTime(int set, @Nullable Activity activity) {
-        if (activity == null) {
-            return INFINITY;
+    private long idleTime(long low, long high, int below, Activity activity) {
+        long own = activity.distance(low, high);
+        Activity next = activity.next;
+        if (next == null || own == (activity.needsAll ? INFINITY : 0)) {
+            return own;
         }
+        long later = idleTime(below, next);
+        return activity.needsAll ? Math.max(own, later) : Math.min(own, later);
+    }
+
+    private long idleTime(int set, Activity activity) {
         if (set >= LEAF) {
             return activity.distance(Sets.low(set), Sets.high(set));
         }
@@ -117,8 +125,7 @@ final class TimeElapse {
         for (int index = limit(words, set) - 1; index >= first && least > 0; index--) {
             if (child(words[index]) != EMPTY) {
                 long from = index == first ? 0 : end(words[index - 1]);
-                least = Math.min(least, activity.distance(from, end(words[index]) - 1));
-                least = least == 0 ? 0 : Math.min(least, idleTime(child(words[index]), activity.next));
+                least = Math.min(least, idleTime(from, end(words[index]) - 1, child(words[index]), activity));
             }
         }
         cache.put(slot, key, least);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,54 +16,70 @@ import org.jspecify.annotations.Nullable;
 final class WaitRules {
     private final Interner interner;
     private final long[] stops;
-    private final @Nullable Activity[] activities;
+    /** See {@link WaitRule#activities}. */
+    private final List<List<Activity>> activities;
+
     private final Map<Position, WaitRule> built = new HashMap<>();
 
     /** A level, and the boxes that contain the values above it. */
-    private record Position(int level, List<Box> due, boolean jumps) {}
+    private record Position(int level, List<Box> due) {}
 
     private record Description(
-            long stop,
-            LongArrayList ends,
-            List<@Nullable WaitRule> below,
-            @Nullable Activity activity) {}
+            long stop, LongArrayList ends, List<@Nullable WaitRule> below, List<Activity> activities) {}
 
     private WaitRules(Interner interner, long[] stops) {
         this.interner = interner;
         this.stops = stops;
-        activities = new Activity[stops.length + 1];
+        activities = new ArrayList<>(Collections.nCopies(stops.length, List.of()));
     }
 
     /** See {@link ClockSets#waitRule}. */
-    static WaitRule build(Interner interner, long[] stops, List<Box> due, @Nullable List<Box> active) {
+    static WaitRule build(Interner interner, long[] stops, List<Box> due, List<Box> active) {
         WaitRules rules = new WaitRules(interner, stops);
-        if (active != null) {
-            rules.findActivities(active);
-        }
-        return rules.rule(new Position(0, due, active != null));
+        rules.findActivities(active);
+        return rules.rule(new Position(0, due));
     }
 
-    /** Each box is watched on one level: the one on which it opens last. */
+    /** All boxes on a single level share one activity, and each other box has its own. */
     private void findActivities(List<Box> active) {
-        List<List<Interval>> byLevel = new ArrayList<>();
-        for (int level = 0; level < stops.length; level++) {
-            byLevel.add(new ArrayList<>());
+        List<Box> narrow =
+                active.stream().filter(box -> box.constraintsFrom(0) == 1).toList();
+        List<Box> open = new ArrayList<>(active);
+        Activity anyNarrow = null;
+        for (int level = stops.length - 1; level >= 0; level--) {
+            anyNarrow = activity(narrow, level, false, anyNarrow);
         }
-        for (Box box : active) {
-            int latest = 0;
-            for (int level = 1; level < stops.length; level++) {
-                if (box.side(latest).isAll()
-                        || box.side(level).low() > box.side(latest).low()) {
-                    latest = level;
+        for (int level = 0; level < stops.length; level++) {
+            List<Activity> own = new ArrayList<>(List.of(requireNonNull(anyNarrow)));
+            for (Box box : open) {
+                if (box.constraintsFrom(level) == 0) {
+                    return;
+                }
+                if (box.constraintsFrom(0) > 1) {
+                    own.add(requireNonNull(allOf(box, level)));
                 }
             }
-            byLevel.get(latest).add(box.side(latest));
+            activities.set(level, own);
+            anyNarrow = anyNarrow.next;
+            int stopped = level;
+            open.removeIf(box -> !box.side(stopped).contains(stops[stopped]));
         }
-        for (int level = stops.length - 1; level >= 0; level--) {
-            byLevel.get(level).sort(Comparator.comparingLong(Interval::low));
-            Activity.Description description = new Activity.Description(byLevel.get(level), activities[level + 1]);
-            activities[level] = interner.intern(description, Activity.class, id -> new Activity(id, description));
+    }
+
+    private @Nullable Activity allOf(Box box, int level) {
+        return box.constraintsFrom(level) == 0 ? null : activity(List.of(box), level, true, allOf(box, level + 1));
+    }
+
+    private Activity activity(List<Box> boxes, int level, boolean needsAll, @Nullable Activity next) {
+        List<Interval> sides = new ArrayList<>();
+        for (Box box : boxes) {
+            if (needsAll || !box.side(level).isAll()) {
+                sides.add(box.side(level));
+            }
         }
+        sides.sort(Comparator.comparingLong(Interval::low));
+        Activity.Description description = new Activity.Description(sides, needsAll, next);
+        return interner.intern(description, Activity.class, id -> new Activity(id, description));
     }
 
     private WaitRule rule(Position position) {
@@ -98,11 +115,12 @@ final class WaitRules {
             ends.set(ends.size() - 1, end);
             from = end;
         }
-        Activity activity = position.jumps() ? activities[level] : null;
+        List<Activity> own = activities.get(level);
         return interner.intern(
-                new Description(stop, ends, below, activity),
+                new Description(stop, ends, below, own),
                 WaitRule.class,
-                id -> new WaitRule(id, stop, ends.toLongArray(), below.toArray(new WaitRule[0]), activity));
+                id -> new WaitRule(
+                        id, stop, ends.toLongArray(), below.toArray(new WaitRule[0]), own.toArray(Activity[]::new)));
     }
 
     private @Nullable WaitRule below(Position position, long value) {
@@ -116,9 +134,6 @@ final class WaitRules {
                 containing.add(box);
             }
         }
-        // Under a clock that has stopped where it is active, the lower levels cannot tell that nothing happens.
-        boolean jumps = position.jumps()
-                && (value < stops[level] || requireNonNull(activities[level]).distance(value, value) > 0);
-        return rule(new Position(level + 1, containing, jumps));
+        return rule(new Position(level + 1, containing));
     }
 }

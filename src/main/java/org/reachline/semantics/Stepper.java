@@ -50,7 +50,7 @@ public final class Stepper {
         clocks = state.clocks();
         StepBuilder.Completion completion = (transitions, count) -> visitor.step(wait, transitions, count);
         long lastWait = more && horizon == Waits.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
-        for (wait = firstOpening; more && wait <= lastWait; wait++) {
+        for (wait = firstOpening; more && wait <= lastWait; wait = nextWait()) {
             more = start(0, completion);
         }
         return horizon;
@@ -120,6 +120,17 @@ public final class Stepper {
             starters[starterCount] = transition;
             openings[starterCount++] = opening;
         }
+    }
+
+    /** Returns the next wait at which a starter is open, or {@link Waits#FOREVER}. */
+    private long nextWait() {
+        long next = Waits.FOREVER;
+        for (int index = 0; index < starterCount && next > wait + 1; index++) {
+            if (closings[index] > wait) {
+                next = Math.min(next, Math.max(openings[index], wait + 1));
+            }
+        }
+        return next;
     }
 
     /** Returns the wait after which all clocks have stopped. */

@@ -26,7 +26,6 @@ final class ClockEffects {
     private static final int WINDOW_WORDS = 3;
     private static final int INSTANT = 0;
     private static final int WAITING = 1;
-    private static final int EVERY_MOMENT = 2;
     private static final int EAGER = 0;
     private static final int LINGERS = 1;
     private static final int NEVER_DUE = 2;
@@ -93,6 +92,7 @@ final class ClockEffects {
         timings.beginKey();
         timings.write(layout.id);
         timings.write(INSTANT);
+        timings.write(0);
         return internTiming(layout);
     }
 
@@ -100,7 +100,12 @@ final class ClockEffects {
         Net net = codec.nets().get(shape.configuration);
         timings.beginKey();
         timings.write(layout.id);
-        timings.write(shape.everyMoment ? EVERY_MOMENT : WAITING);
+        timings.write(WAITING);
+        int[] kept = shape.everyMoment ? keptClocks(shape) : new int[0];
+        timings.write(kept.length);
+        for (int place : kept) {
+            addWindow(timings, layout.levels[clocksBefore(shape, place)], 0, net.stop(place) - 1);
+        }
         for (int starter : shape.starters) {
             Take[] takes = net.timedTakes(starter);
             timings.write(net.anytime(starter) ? NEVER_DUE : net.lingers(starter) ? LINGERS : EAGER);
@@ -110,6 +115,18 @@ final class ClockEffects {
             }
         }
         return internTiming(layout);
+    }
+
+    /** Returns the places whose clocks a switch may keep. It leads elsewhere at each moment until they have stopped. */
+    private int[] keptClocks(Shape shape) {
+        Net net = codec.nets().get(shape.configuration);
+        return codec.nets().switchesFrom(shape.configuration).stream()
+                .flatMap(index -> codec.nets().switchAt(index).kept().stream())
+                .filter(Switch.KeptPlace::keepsClock)
+                .mapToInt(Switch.KeptPlace::source)
+                .filter(place -> net.stop(place) > 0 && shape.isMarked(place))
+                .distinct()
+                .toArray();
     }
 
     /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
@@ -181,13 +198,14 @@ final class ClockEffects {
             return known;
         }
         List<Timing.Starter> starters = new ArrayList<>();
-        for (int at = 2; at < timings.keyLength(); at += 2 + WINDOW_WORDS * timings.keyWord(at + 1)) {
+        List<Timing.Window> watched = windowsAt(timings, 2);
+        int first = 3 + WINDOW_WORDS * watched.size();
+        for (int at = first; at < timings.keyLength(); at += 2 + WINDOW_WORDS * timings.keyWord(at + 1)) {
             starters.add(new Timing.Starter(
                     windowsAt(timings, at + 1), timings.keyWord(at) == LINGERS, timings.keyWord(at) == NEVER_DUE));
         }
         int kind = timings.keyWord(1);
-        return timings.add(
-                new Timing(timings.nextId(), sets, layout, kind == INSTANT ? null : starters, kind == EVERY_MOMENT));
+        return timings.add(new Timing(timings.nextId(), sets, layout, kind == INSTANT ? null : starters, watched));
     }
 
     private Action internAction(Timing timing) {

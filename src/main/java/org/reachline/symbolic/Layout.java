@@ -44,9 +44,28 @@ public final class Layout {
     long[] clocksOf(long[] member) {
         long[] clocks = new long[levels.length];
         for (int clock = 0; clock < clocks.length; clock++) {
-            clocks[clock] = levels[clock] == ZERO ? 0 : Math.min(member[levels[clock] - 1], stops[clock]);
+            clocks[clock] = clockOf(member, clock);
         }
         return clocks;
+    }
+
+    /** Writes the values of the member that has these clocks, or returns false if no set in this layout can have it. */
+    boolean findMember(long[] clocks, long[] member) {
+        for (int clock = 0; clock < levels.length; clock++) {
+            if (levels[clock] != ZERO && stops[clock] == levelStops[levels[clock]]) {
+                member[levels[clock] - 1] = clocks[clock];
+            }
+        }
+        for (int clock = 0; clock < levels.length; clock++) {
+            if (clocks[clock] != clockOf(member, clock)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long clockOf(long[] member, int clock) {
+        return levels[clock] == ZERO ? 0 : Math.min(member[levels[clock] - 1], stops[clock]);
     }
 
     /** Returns the box of the member that has these clocks, or null if no set in this layout can have it. */

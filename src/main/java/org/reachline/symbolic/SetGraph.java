@@ -194,7 +194,7 @@ public final class SetGraph {
         return diagrams.label(member, diagrams.labelOf(set));
     }
 
-    private int[] clockPlaces(State state) {
+    int[] clockPlaces(State state) {
         Net net = codec.nets().get(state.configuration());
         return Arrays.stream(codec.order().places(state.configuration()))
                 .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)

@@ -54,9 +54,9 @@ final class Timing {
 
     /**
      * @param starters is null if no time passes
-     * @param everyMoment whether the moments at which no starter is feasible are wanted too
+     * @param watched where moments are wanted though no starter is feasible. Each state's last moment always is.
      */
-    Timing(int id, ClockSets sets, Layout layout, @Nullable List<Starter> starters, boolean everyMoment) {
+    Timing(int id, ClockSets sets, Layout layout, @Nullable List<Starter> starters, List<Window> watched) {
         this.id = id;
         this.sets = sets;
         this.layout = layout;
@@ -83,9 +83,9 @@ final class Timing {
         mayRest = starters != null && fallingDue.stream().allMatch(Timing::closes);
         stops = new long[positions];
         Arrays.setAll(stops, position -> layout.levelStops[levelAt[position]]);
-        rule = starters == null || positions == 0
-                ? null
-                : sets.waitRule(stops, due, everyMoment || hasAnytime() ? null : feasible);
+        List<Box> active = new ArrayList<>(feasible);
+        watched.forEach(window -> active.add(everything().meet(positionOf[window.level()], window.interval())));
+        rule = starters == null || positions == 0 ? null : sets.waitRule(stops, due, active);
     }
 
     private void add(Starter starter) {

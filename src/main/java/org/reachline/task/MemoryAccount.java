@@ -18,6 +18,11 @@ public final class MemoryAccount implements AutoCloseable {
         this.pool = pool;
     }
 
+    /** Returns another account with the same pool. */
+    public MemoryAccount newAccount() {
+        return new MemoryAccount(pool);
+    }
+
     public long heldBytes() {
         return heldBytes;
     }

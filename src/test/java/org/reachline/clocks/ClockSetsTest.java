@@ -126,7 +126,8 @@ class ClockSetsTest {
                             .toList();
                 }
             }
-            int every = plain.sets.moments(plain.diagram(vectors), plain.sets.waitRule(stops, due, null));
+            int every = plain.sets.moments(
+                    plain.diagram(vectors), plain.sets.waitRule(stops, due, List.of(Box.all(stops.length))));
             int wanted = plain.sets.moments(plain.diagram(vectors), plain.sets.waitRule(stops, due, active));
 
             plain.assertMembers(every, passed);

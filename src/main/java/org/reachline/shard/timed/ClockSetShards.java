@@ -46,6 +46,7 @@ final class ClockSetShards implements Shards {
     private final Moves moves;
     private final GoalWatch goals;
     private final GrowthWatch growth;
+    private final ThinSets thin;
     private final EdgeCensus census;
     private final MarkingLister lister;
     private final WorkMeter meter = new WorkMeter();
@@ -67,6 +68,7 @@ final class ClockSetShards implements Shards {
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
         growth = new GrowthWatch(graph);
+        thin = new ThinSets(graph, store, router, memory, portions.work());
         census = new EdgeCensus(graph);
         lister = new MarkingLister(graph);
         roots = keep -> {
@@ -97,7 +99,7 @@ final class ClockSetShards implements Shards {
         boolean any = store.frontier.hasNext();
         for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
             collectIfDue();
-            work += visitSome();
+            work += thin.isDue() ? thin.search(this::visitSome) : visitSome();
         }
         return any;
     }
@@ -123,9 +125,15 @@ final class ClockSetShards implements Shards {
         }
         graph.findMoves(sources, moves);
         goals.seekDeadlocks();
-        graph.findImages(sources, moves);
-        router.route(sources, moves);
+        boolean asSets = !thin.expand(sources);
+        if (asSets) {
+            graph.findImages(sources, moves);
+            router.route(sources, moves);
+        }
         long work = adapt(count, diagrams.work() - before);
+        if (asSets) {
+            thin.record(sources, work);
+        }
         store.frontier.recordWork(work, count, firstVisits.size());
         meter.record(shards, count, work);
         return work;

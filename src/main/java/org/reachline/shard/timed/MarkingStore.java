@@ -135,6 +135,28 @@ final class MarkingStore implements ClockSets.Roots {
         count(markings, at, sets.diagrams().size(visited));
     }
 
+    /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
+    int visited(int[] marking) {
+        MarkingTable table = tables[ShardFunction.groupOf(shardOf(marking))];
+        return table == null ? EMPTY : Math.max(EMPTY, table.value(table.find(marking, 0, codec.hash(marking, 0))));
+    }
+
+    /** Adds expanded states to the {@link #visited} set of a marking, which is not empty. */
+    void addVisited(int[] marking, int expanded) {
+        MarkingTable table = tableOf(shardOf(marking));
+        int slot = table.find(marking, 0, codec.hash(marking, 0));
+        int before = table.value(slot);
+        table.setValue(slot, sets.union(before, expanded));
+        count(
+                marking,
+                0,
+                sets.diagrams().size(table.value(slot)) - sets.diagrams().size(before));
+    }
+
+    private int shardOf(int[] marking) {
+        return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.hash(marking, 0));
+    }
+
     /**
      * Takes some markings from the frontier, and moves their pending sets into their visited sets. Replaces the contents of
      * {@code fresh} by the parts that were new, and puts the shard of each marking taken into {@code shards}.

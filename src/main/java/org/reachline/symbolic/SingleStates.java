@@ -1,0 +1,89 @@
+package org.reachline.symbolic;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Members;
+
+/**
+ * Takes {@link LabelledSets} apart into single states, and makes them of such. A state is the values of its marking's
+ * clocks, in their order. One thread uses it at a time.
+ */
+public final class SingleStates {
+    private final LabelledSets sets;
+    private final ClockSets diagrams;
+    private final Members members;
+    private long[] member = {};
+
+    public SingleStates(LabelledSets sets) {
+        this.sets = sets;
+        diagrams = sets.diagrams();
+        members = diagrams.members();
+    }
+
+    /** Whether all states of a set that is not empty pass a test. */
+    public boolean allMatch(int set, Predicate<long[]> test) {
+        Layout layout = sets.layoutOf(set);
+        return members.allMatch(
+                diagrams.unlabel(set), layout.levelCount(), values -> test.test(layout.clocksOf(values)));
+    }
+
+    /** The set is not empty. The array may be longer than the state. */
+    public boolean contains(int set, long[] clocks) {
+        Layout layout = sets.layoutOf(set);
+        if (member.length < layout.levelCount()) {
+            member = new long[layout.levelCount()];
+        }
+        return layout.findMember(clocks, member) && members.contains(diagrams.unlabel(set), member);
+    }
+
+    /** Returns the set of some states, at least one, in a layout with as few levels as they seem to allow. */
+    int setOf(long[] stops, Members.Table states, int count) {
+        int[] leaders = findLeaders(stops, states, count);
+        int[] levelOfLeader = new int[stops.length];
+        int[] levels = new int[stops.length];
+        IntArrayList leaderOfLevel = new IntArrayList();
+        for (int clock = 0; clock < stops.length; clock++) {
+            int leader = leaders[clock];
+            if (leader >= 0 && levelOfLeader[leader] == Layout.ZERO) {
+                leaderOfLevel.add(leader);
+                levelOfLeader[leader] = leaderOfLevel.size();
+            }
+            levels[clock] = leader < 0 ? Layout.ZERO : levelOfLeader[leader];
+        }
+        int[] columns = leaderOfLevel.toIntArray();
+        int set = members.setOf((state, level) -> states.value(state, columns[level]), count, columns.length);
+        return diagrams.label(set, sets.layouts().of(stops, levels).id);
+    }
+
+    /** Returns for each clock one that it equals until it stops, and that stops no sooner, or -1 if it is always 0. */
+    private static int[] findLeaders(long[] stops, Members.Table states, int count) {
+        int[] byStop = IntStream.range(0, stops.length).toArray();
+        IntArrays.stableSort(byStop, (one, other) -> Long.compare(stops[other], stops[one]));
+        int[] leaders = new int[stops.length];
+        IntArrayList candidates = IntArrayList.of(-1);
+        for (int clock : byStop) {
+            int index = 0;
+            while (index < candidates.size()
+                    && !follows(clock, candidates.getInt(index), stops[clock], states, count)) {
+                index++;
+            }
+            if (index == candidates.size()) {
+                candidates.add(clock);
+            }
+            leaders[clock] = candidates.getInt(index);
+        }
+        return leaders;
+    }
+
+    private static boolean follows(int clock, int leader, long stop, Members.Table states, int count) {
+        for (int state = 0; state < count; state++) {
+            if (states.value(state, clock) != (leader < 0 ? 0 : Math.min(states.value(state, leader), stop))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,99 @@
+package org.reachline.shard.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.graph.Tally;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.shard.Sighting;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+
+/** Models whose sets gain few states at a time. Each would take minutes, or more memory than it gets, as plain sets. */
+class ThinSetsTest {
+    private static final String OVENS = """
+            module Oven(delay) { place cold = 1, heating
+              transition start : cold[delay, inf] -> heating
+              transition finish : heating[86400000, inf] -> heating }
+            configuration Main { instance a : Oven(1) instance b : Oven(2) instance other : Other }
+            """;
+
+    private record Answer(long states, long edges, List<Goal.Kind> goals) {}
+
+    @ParameterizedTest
+    @CsvSource({"100003 100019, 200023, 200024", "200006 300057, 500064, 500065", "101 103 107, 32543, 32856"})
+    void timersWithNoCommonFactorRunThroughAllTheirPhases(String periods, long states, long edges) {
+        String instances = List.of(periods.split(" ")).stream()
+                .map(period -> "instance i%1$s : T(%1$s)\n".formatted(period))
+                .collect(Collectors.joining());
+        assertThat(answer("module T(n) { place p = 1 transition t : p[n, inf] -> p } configuration C { %s }"
+                        .formatted(instances)))
+                .isEqualTo(new Answer(states, edges, List.of()));
+    }
+
+    @Test
+    void aWatchdogRunsOutInADeadlock() {
+        assertThat(answer("""
+                module M { place p = 1, run = 1, due
+                  transition t : p[10, inf] -> p when run
+                  transition s : run[2000000, inf] -> due }
+                configuration C { instance m : M }""")).isEqualTo(new Answer(200_003, 200_002, List.of(Goal.Kind.DEADLOCK)));
+    }
+
+    @Test
+    void idleTimeIsSkippedBesideAFaultThatWasMissed() {
+        assertThat(answer(OVENS + "module Other { place ok = 1, broken anytime transition fail : ok[0, 0] -> broken }"))
+                .isEqualTo(new Answer(8, 9, List.of()));
+    }
+
+    @Test
+    void idleTimeIsSkippedOnceAKeptClockHasStopped() {
+        assertThat(answer(OVENS + """
+                        module Other { place ok = 1, none transition never : ok[1, inf] + none -> ok }
+                        switch again : Main -> Main keep other""")).isEqualTo(new Answer(5, 11, List.of()));
+    }
+
+    @Test
+    void idleTimeIsSkippedOnceOneOfTwoArcsHasMissedItsWindow() {
+        assertThat(answer(OVENS + """
+                        module Other { place x = 1, y, w = 1
+                          transition late : w[1, inf] -> y
+                          transition both : x[0, 0] + y[1, inf] -> }""")).isEqualTo(new Answer(6, 7, List.of()));
+    }
+
+    private static Answer answer(String text) {
+        Task whole = Task.of(Models.parse(text));
+        ClockSetSpace space = new ClockSetSpace(new Task(whole.model(), whole.entries(), true));
+        try (Shards shards = space.newShards(new byte[0], new MemoryPool(96 << 20), 1)) {
+            return search(shards);
+        }
+    }
+
+    private static Answer search(Shards shards) {
+        shards.assign(ShardMap.even(new byte[0], 1), 0);
+        shards.addEntries();
+        while (shards.expand()) {}
+        Optional<List<Tally>> tallies;
+        do {
+            tallies = shards.countSome();
+        } while (tallies.isEmpty());
+        Tally all = tallies.get().stream().reduce(Tally::plus).orElseThrow();
+        assertThat(LongStream.of(shards.states()).sum()).isEqualTo(all.states());
+        return new Answer(
+                all.states(),
+                all.edges(),
+                shards.takeSightings().stream()
+                        .map(Sighting::goal)
+                        .map(Goal::kind)
+                        .toList());
+    }
+}

@@ -18,12 +18,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.local.LocalChecker;
 import org.reachline.generate.family.LineClass;
 import org.reachline.generate.night.EditKind;
 import org.reachline.generate.night.NightManifest;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
 import org.reachline.model.State;
+import org.reachline.task.CheckOptions;
 
 final class GeneratorTest {
     private static final long LARGEST = 100_000_000L;
@@ -60,6 +65,24 @@ final class GeneratorTest {
                 .filteredOn(line -> line.states() > 99 * yesterday.get(line.name()))
                 .hasSizeBetween(1, 9)
                 .allMatch(line -> line.states() <= 2 * LARGEST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void yesterdaysModelHasEveryBuiltInProperty(long seed) throws IOException {
+        Path night = folder.resolve("night");
+        Generator.night(20_000, 1, seed, night);
+        Sources yesterday = Sources.collect(night.resolve(NightManifest.YESTERDAY, NightManifest.MAIN));
+
+        try (LocalChecker checker = new LocalChecker(folder.resolve("data"), 2, 1 << 28)) {
+            assertThat(checker.check("m", () -> ModelReader.parse(yesterday), CheckOptions.DEFAULT)
+                            .result()
+                            .join())
+                    .isInstanceOfSatisfying(
+                            Result.Complete.class,
+                            result ->
+                                    assertThat(result.properties()).isNotEmpty().allMatch(PropertyResult::holds));
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.reachline.generate.line;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,9 +46,11 @@ public record Line(
                 .findFirst()
                 .orElseThrow();
         String atRest = wearing.name() + "." + operation.restPlace();
+        // "keep all" would leave out the wearing unit, whose arguments change, and so lose its tool or its counters.
+        String kept = instances.stream().map(Instance::name).collect(Collectors.joining(", "));
         return withCycle(IntStream.rangeClosed(1, count)
                 .mapToObj(step ->
-                        new Mode(name + "Degraded" + step, wearing.slowed(step).text(), atRest))
+                        new Mode(name + "Degraded" + step, wearing.slowed(step).text(), atRest, kept))
                 .toList());
     }
 

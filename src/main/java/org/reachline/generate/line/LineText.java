@@ -37,11 +37,13 @@ public final class LineText {
         for (Mode mode : modes) {
             text.append("\nconfiguration %s extends %s".formatted(mode.name(), previous))
                     .append(ModuleText.block(List.of(mode.change())))
-                    .append("switch to_%1$s : %2$s -> %1$s when %3$s keep all\n"
-                            .formatted(mode.name(), previous, mode.when()));
+                    .append("switch to_%1$s : %2$s -> %1$s when %3$s keep %4$s\n"
+                            .formatted(mode.name(), previous, mode.when(), mode.kept()));
             previous = mode.name();
         }
         String all = modes.stream().map(Mode::when).distinct().collect(Collectors.joining(" and "));
-        return text + "switch from_%1$s : %1$s -> %2$s when %3$s keep all\n".formatted(previous, first, all);
+        return text
+                + "switch from_%1$s : %1$s -> %2$s when %3$s keep %4$s\n"
+                        .formatted(previous, first, all, modes.getLast().kept());
     }
 }

@@ -19,6 +19,7 @@ import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.process.HeapWatch;
 import org.reachline.transport.Peer;
+import org.reachline.warmup.MemberWarmUp;
 import org.reachline.warmup.WarmUp;
 import org.reachline.web.ApiServer;
 import org.slf4j.Logger;
@@ -70,10 +71,9 @@ final class NodeCommand implements Callable<Integer> {
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), kept);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         HeapWatch.start(ExitCode.NO_VERDICT);
+        boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
-                var _ = warmsUp(listenHost, config.memoryBytes())
-                        ? WarmUp.start(data.resolve("warm-up"), node::idle)
-                        : null) {
+                var _ = warms ? WarmUp.start(data.resolve("warm-up"), node::idle) : null) {
             log.info(
                     "{} listens on {}:{}, with {} threads and {} MiB",
                     self.name(),
@@ -83,7 +83,8 @@ final class NodeCommand implements Callable<Integer> {
                     config.memoryBytes() >> 20);
             node.whenCatalogMember().join();
             InetSocketAddress api = new InetSocketAddress(listenHost, ClusterFile.apiPort(self));
-            try (ApiServer server = new ApiServer(node.jobs(), cluster.credentials(), api)) {
+            try (ApiServer server = new ApiServer(node.jobs(), cluster.credentials(), api);
+                    var _ = warms ? MemberWarmUp.start(cluster, self) : null) {
                 log.info("Serving the API and the web page on port {}", server.port());
                 Thread.currentThread().join();
             }

@@ -36,10 +36,11 @@ public final class Cbor {
         }
     }
 
-    /** Builds the reader and the writer of a type ahead of their first use. */
+    /** Builds the reader and the writer of a type, and of those that it permits, ahead of their first use. */
     public static void prepare(Class<?> type) {
         var _ = MAPPER.readerFor(type);
         var _ = MAPPER.writerFor(type);
+        Stream.ofNullable(type.getPermittedSubclasses()).flatMap(Stream::of).forEach(Cbor::prepare);
     }
 
     public static byte[] write(Object value) {

@@ -12,7 +12,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.reachline.check.Status;
+import org.reachline.cluster.protocol.Message;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.store.Cbor;
 import org.reachline.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +65,8 @@ public final class WarmUp implements AutoCloseable {
     private void run() {
         Stopwatch watch = Stopwatch.createStarted();
         try {
+            // No exercise has a session with a leader.
+            List.of(Packet.class, Message.class, TaskEnding.class).forEach(Cbor::prepare);
             LOG.info("Warmed up on {} models in {}", practise(), watch);
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();

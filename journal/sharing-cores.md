@@ -13,44 +13,59 @@ linearly and restored in no time.
 only carry that out. It has three steps:
 
 1. **Admission** gives first cores: to running tasks, to the critical path, then shortest first with owners taking turns.
-2. **Widening** gives each further core to the task that would end last. With a speed-up of n^0.65 to n^0.85 that makes all end
+2. **Widening** gives each further core to the task that would end last. That makes all end
    together on the smallest groups, which is the least total processor time.
 3. **Hysteresis** drops the moves that do not pay, and shrinks a group only when its cores are wanted.
 
-With a forecast f and a time used u, the time left is guessed as max(f, u) - 0.6 min(f, u). That one formula covers unknown tasks
-(f = 0), good forecasts and overruns.
+With a forecast f and a time used u, the time left is guessed as the largest of f - 0.6 min(f, u), 4 (u - f), and 30 ms times the
+square of the cores that the search can use. The allocator has no model of speed-up: time is what is left over the cores, up to
+those that the run can use. What a large group wastes comes back in the processor time that it reports.
 
 ## The simulation
 
-`SimulatedNight` runs the real leader and workers. Its engine charges up to 0.4 s of preparation, 0.5 s for a process's first task,
-0.2 s to read a model, 1 s for a node to join, 0.2 to 0.5 s for a move and 1 s to restore. Processors run at 0.67 to 1.33, and the
-slowest member paces a group. **These costs are assumed, not calibrated on a large cluster.** All figures are simulated seconds, means of
-seeds 1 to 8. The bound is the longer of total work over all cores and the longest task on all the cores that it can use.
+`SimulatedNight` runs the real leader and workers. Its first engine used the allocator's own exponents and pooled its members' memory,
+so it passed while a real night ran out of memory. It now charges:
 
-| Night | Cores | Time | Worst seed | Bound | Median revision | Moves |
+- up to 0.4 s of preparation, 0.5 s for a process's first task, 0.2 s to read a model, 1 s for a node to join, and up to 1 s of tracing;
+- 0.2 to 0.5 s for a move and 1 s to restore, and for both and for a checkpoint the states' time at 100 MB/s a node;
+- memory for each node, with a fullest owner of up to 1.7 times the mean, and states held twice while they move;
+- processors of 0.67 to 1.33, and rounds with extra work, a busiest member and messages: 21x on 64 cores, 42x on 200.
+
+**The speed-up is the search's target, not a measurement.** Figures are simulated seconds, means of seeds 1 to 4, both allocators on this engine.
+The bound is the longer of total work over all cores and the longest task on all the cores that it can use.
+
+| Night | Cores | With exponents | Now | Bound | Ran out of memory | Three quarters of the revisions |
 |---|---|---|---|---|---|---|
-| Warm | 1,000 nodes | 37.5 | 39.3 | 20.6 | 0.9 | 96 |
-| Warm | 400 nodes | 43.5 | 52.8 | 20.6 | 1.0 | 296 |
-| Warm, a busy node killed every 10 s | 400 nodes | 47.2 | 67.1 | 20.6 | 1.0 | 297 |
-| Warm | 100 nodes | 85.6 | 93.3 | 33.5 | 0.7 | 210 |
-| Warm | 25 nodes | 189 | 201 | 134 | 2.9 | 71 |
-| Warm | one node of 32 | 135 | 141 | 105 | 0.5 | 102 |
-| No forecasts | 400 nodes | 49.7 | 52.2 | 20.6 | 0.9 | 298 |
-| No forecasts | 100; 25; one of 32 | 91; 205; 144 | | 34; 134; 105 | 1.0; 3.4; 1.4 | |
-| With 12 tasks of 500 to 2,000 CPU-s | 400 nodes | 126 | 142 | 45 | 1.2 | 452 |
-| The same, with kills | 400 nodes | 142 | 167 | 45 | 1.2 | 480 |
-| The same, no kills | 100; 25; one of 32 | 340; 990; 665 | | 180; 721; 563 | 1.0; 5.3; 2.0 | |
+| Warm | 400 | 42.0 | 40.2 | 21 | | 6.2, now 5.9 |
+| No forecasts | 400 | 45.3 | 44.5 | 21 | | 5.5, now 6.2 |
+| 12 more tasks of 500 to 2,000 CPU-s | 400 | 156 | 153 | 46 | | 7.9, now 8.2 |
+| Nine of 500, and one of 2,830 forecast at 4 | 400 | 133 | 102 | 54 | | 8.1, now 8.0 |
+| The same | 100 | 278 | 255 | 107 | | 11.6, now 8.3 |
+| 29 tasks of 15 to 45 GB | 400 | 431 | 338 | 53 | 27, now 2 | 10.3, now 10.9 |
+| The same | 100 | 884 | **1,161** | 211 | 45, now 2 | 16.3, now 11.7 |
+| Warm | 100; 25; one of 32 | 84; 191; 145 | 86; 195; 145 | 34; 136; 106 | | 8; 32; 17, now 7; 15; 10 |
 
-The gap to the bound is mostly not the policy's. On 400 nodes the longest task takes 20.6 s on 32 average cores, 30 s at the pace of
-the slowest of them, and arrives up to 5 s late. The heavy night's large tasks get about 30 cores each, which gives a speed-up of 18,
-again at the slowest pace: about 100 s. Grouping processors of like speed, or giving slow members fewer shards, is the largest gain
-left, up to 1.45x. It was not tried.
+| One change at a time | Night with the underrated giant, 400 nodes |
+|---|---|
+| Overrun counts twice, and no guess from the width | 123 |
+| Width times 1 s; times 3 s | 119; 113 |
+| Width times 1 s, and overrun counts six times | 106 |
+| Overrun four times, and width squared times 10 ms; times 30 ms | 107; 101 |
+| With 10 ms, growing by 1.15 in place of 1.25 | 108 |
 
-No task that could double its group waited beside enough idle cores for over 2.3 s, in 48 nights on 400 and 1,000 nodes.
+Cores set aside for the critical path gained nothing on 25 or 100 nodes and delayed small revisions, so they went.
+
+## Memory
+
+- The leader weighs a group by what each node says that it holds. Weighing during a move counts states twice, so each growth
+  called for the next: with that, and with every move priced at 0.4 s, the bulky night took 1,031 s, and 4,069 s on 100 nodes.
+  Suspending the smallest groups gave 484 and 2,507. Weighing only at rest, and pricing a move by its bytes, gave the rest.
+- Where memory is seven times too small, the old fourfold retry still wins: by accident it runs few tasks at a time on large, half-empty
+  groups. Growing by 1.56 in place of 1.25 did not help (1,208). A forecast of memory would.
 
 ## What each part gains
 
-One change at a time. The last column is the time within which three quarters of the revisions end on 25 nodes.
+These are of the allocator with exponents, on the first engine. One change at a time. The last column is the time within which three quarters of the revisions end on 25 nodes.
 
 | Change | Warm, 400 | Heavy, 400 | Warm, 25 | Warm, one of 32 | Median; 75% on 25 |
 |---|---|---|---|---|---|
@@ -77,7 +92,6 @@ the night by under 3%.
 - **A shared core first went to whoever was next in turn**, which halved the speed of the owner with the fewest tasks. It now goes beside
   the busiest owner's work.
 - **16 jobs to a node** made the median revision wait 31 s on one node of 32 cores, behind jobs that only waited. The limit is now per core: 0.5 s.
-- Setting half of the cores aside for the critical path let two endless tasks slow a night 2.5 times. A third is enough.
 
 ## On real nodes
 

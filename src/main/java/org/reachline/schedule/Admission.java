@@ -1,110 +1,158 @@
 package org.reachline.schedule;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the tasks that run, and gives each the fewest cores that it can run on.
  *
- * <p>Running tasks carry on. The {@link CriticalPath} starts next, longest first, and has cores set aside to widen into.
- * The other needed tasks follow in {@link FairOrder}, and speculative ones take what is left.
+ * <p>Running tasks carry on. The critical ones start next, longest first: those that cannot end on one core by the time
+ * that all others could. The other needed tasks follow in {@link FairOrder}, with {@link Preemption} for those that have
+ * waited too long. Speculative ones take what is left.
  */
 final class Admission {
+    /** A task is critical if one core would take this much of the time in which all tasks could end. */
+    private static final double CRITICAL_FRACTION = 0.6;
+
     /** A task with no more than this left may share a core, since it will be gone before a core could be freed. */
     private static final long SHORT_MILLIS = 1_000;
 
-    private static final int CORES_PER_SHARED_CORE = 8;
-
-    /** While others wait, the critical path widens into this part of the cores at most. */
-    private static final int SET_ASIDE_DIVISOR = 3;
-
-    /** A task that needs many cores for its memory lets others pass for this long. */
-    private static final long GIVE_WAY_MILLIS = 600_000;
-
-    /** A speculative task may be unbounded, so it runs only while it holds less than this part of all memory. */
-    private static final int SPECULATIVE_MEMORY_DIVISOR = 8;
+    /** Short tasks may share this part of the cores, and a speculative one, which may be unbounded, hold it. */
+    private static final int SPARE_DIVISOR = 8;
 
     private final Capacity capacity;
     private final List<Grant> needed;
+    private final Optional<Grant> starved;
     private int freeCores;
 
     private Admission(List<Grant> needed, Capacity capacity) {
         this.needed = needed;
         this.capacity = capacity;
+        starved = Preemption.longestStarved(needed);
         freeCores = capacity.cores();
     }
 
     static void admit(List<Grant> grants, Capacity capacity) {
         Admission admission = new Admission(
                 grants.stream().filter(grant -> grant.demand.needed()).toList(), capacity);
-        admission.keepRunning();
-        int setAside = admission.startCriticalPath();
-        admission.startInFairOrder(setAside);
-        admission.growForMemory(capacity.cores());
+        admission.needed.forEach(grant -> admission.give(grant, Math.min(grant.leastCores, grant.demand.heldCores())));
+        admission.growForMemory(false);
+        admission.startWaiting();
+        admission.growForMemory(true);
         admission.speculate(
-                grants.stream().filter(grant -> !grant.demand.needed()).toList(), setAside);
+                grants.stream().filter(grant -> !grant.demand.needed()).toList());
     }
 
-    private void keepRunning() {
-        needed.forEach(grant -> give(grant, Math.min(grant.leastCores, grant.demand.heldCores())));
-        growForMemory(capacity.coresForLongTasks());
-    }
-
-    private void growForMemory(int mostCores) {
-        for (Grant grant : needed) {
-            if (grant.cores > 0) {
-                give(grant, Math.max(0, Math.min(Math.min(grant.leastCores, mostCores) - grant.cores, freeCores)));
+    /**
+     * Those that hold most go first, and suspend smaller groups if they must, since a task that ends frees all its memory.
+     * One that needs most of the memory gets only what the waiting tasks leave.
+     */
+    private void growForMemory(boolean bulky) {
+        Deque<Grant> groups = needed.stream()
+                .filter(grant -> grant.cores > 0 && grant.leastCores > 1)
+                .sorted(Comparator.comparingLong(
+                        grant -> -grant.demand.progress().memoryBytes()))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        for (Grant grant; (grant = groups.poll()) != null; ) {
+            int missing = grant.bulky == bulky ? grant.leastCores - grant.cores : 0;
+            while (!bulky && missing > Math.max(0, freeCores) && !groups.isEmpty()) {
+                Grant smallest = groups.removeLast();
+                give(smallest, smallest.searching() ? -smallest.cores : 0);
             }
+            give(grant, Math.max(0, Math.min(missing, freeCores)));
         }
     }
 
-    /** Returns the cores to set aside for it. */
-    private int startCriticalPath() {
-        CriticalPath path = CriticalPath.of(needed, capacity.cores());
+    /** A group lets a starved one go first, and leaves the running ones room to double, or it would soon be suspended. */
+    private boolean mayStart(Grant waiter) {
+        if (waiter.demand.running()) {
+            return false;
+        }
+        if (waiter.leastCores == 1) {
+            return true;
+        }
+        int groupCores = needed.stream()
+                .filter(grant -> grant.leastCores > 1)
+                .mapToInt(grant -> grant.cores)
+                .sum();
+        return starved.isEmpty() && waiter.leastCores + groupCores <= freeCores;
+    }
+
+    /** While a starved task cannot yet be given its cores, those that come free are kept for it. */
+    private void startWaiting() {
+        List<Grant> yielding =
+                needed.stream().filter(Preemption::yieldsToStarved).toList();
+        boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(yielding))
+                .map(waiter -> !startInPlaceOf(waiter, yielding))
+                .orElse(false);
+        int keptCores = gathering ? Math.max(0, freeCores) : 0;
+        if (!gathering) {
+            startCritical();
+        }
+        int sharedCores = Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
+        List<Grant> leftOut = new ArrayList<>();
+        for (Grant grant : FairOrder.ofWaiting(needed)) {
+            int room = freeCores - keptCores + (isShort(grant) ? sharedCores : 0);
+            if (grant.leastCores <= room && mayStart(grant)) {
+                give(grant, grant.leastCores);
+            } else if (!grant.bulky && !grant.demand.running()) {
+                leftOut.add(grant);
+            }
+        }
+        leftOut.stream().findFirst().ifPresent(this::preemptFor);
+    }
+
+    private void startCritical() {
+        double work =
+                needed.stream().mapToDouble(grant -> grant.remainingMillis).sum();
+        double longest = needed.stream()
+                .mapToDouble(grant -> grant.millisOn(grant.usefulCores))
+                .max()
+                .orElse(0);
+        double horizonMillis = Math.max(work / capacity.cores(), longest);
         List<Grant> critical = needed.stream()
-                .filter(path::includes)
+                .filter(grant -> grant.remainingMillis >= CRITICAL_FRACTION * horizonMillis)
                 .sorted(Comparator.comparingDouble(grant -> -grant.remainingMillis))
                 .toList();
         int allowed = capacity.coresForLongTasks() - Grant.coresOf(critical);
-        int missing = 0;
         for (Grant grant : critical) {
-            if (grant.cores == 0 && grant.leastCores <= Math.min(allowed, freeCores)) {
+            if (grant.cores == 0
+                    && !grant.bulky
+                    && grant.leastCores <= Math.min(allowed, freeCores)
+                    && mayStart(grant)) {
                 give(grant, grant.leastCores);
                 allowed -= grant.cores;
             }
-            missing += grant.cores > 0 ? path.missingCores(grant) : 0;
         }
-        return Math.max(0, Math.min(missing, Math.min(allowed, capacity.cores() / SET_ASIDE_DIVISOR)));
-    }
-
-    private void startInFairOrder(int setAside) {
-        int sharedCores = Math.ceilDiv(capacity.cores(), CORES_PER_SHARED_CORE);
-        boolean gathering = false;
-        Optional<Grant> firstLeftOut = Optional.empty();
-        for (Grant grant : FairOrder.ofWaiting(needed)) {
-            boolean fits = !gathering && grant.leastCores <= freeCores - setAside;
-            if (fits || (isShort(grant) && freeCores - setAside > -sharedCores)) {
-                give(grant, grant.leastCores);
-            } else if (grant.leastCores == 1) {
-                firstLeftOut = firstLeftOut.isPresent() ? firstLeftOut : Optional.of(grant);
-            } else {
-                gathering |= grant.demand.stateMillis() > GIVE_WAY_MILLIS;
-            }
-        }
-        firstLeftOut.filter(grant -> Preemption.isDue(grant, needed, capacity)).ifPresent(this::makeRoom);
     }
 
     /** If none can be suspended, a short task starts all the same, until there are two tasks for each core. */
-    private void makeRoom(Grant waiter) {
-        Optional<Grant> victim = Preemption.victim(waiter, needed);
-        victim.ifPresent(grant -> give(grant, -grant.cores));
-        if (victim.isPresent() || (isShort(waiter) && freeCores >= -capacity.cores())) {
+    private void preemptFor(Grant waiter) {
+        List<Grant> inTheWay = Preemption.inTheWay(waiter, needed, capacity);
+        if (!inTheWay.isEmpty()
+                && !startInPlaceOf(waiter, inTheWay)
+                && isShort(waiter)
+                && freeCores >= -capacity.cores()) {
             give(waiter, 1);
         }
     }
 
-    private void speculate(List<Grant> speculative, int setAside) {
+    /** Suspends as many of some tasks as a waiter needs, and starts it. Does nothing if that would not be enough. */
+    private boolean startInPlaceOf(Grant waiter, List<Grant> candidates) {
+        Optional<List<Grant>> victims = Preemption.victims(waiter.leastCores - Math.max(0, freeCores), candidates);
+        victims.ifPresent(suspended -> {
+            suspended.forEach(victim -> give(victim, -victim.cores));
+            give(waiter, waiter.leastCores);
+        });
+        return victims.isPresent();
+    }
+
+    private void speculate(List<Grant> speculative) {
         for (Grant grant : speculative) {
             if (grant.demand.running()
                     && (!grant.suspendable() || (maySpeculate(grant) && grant.leastCores <= freeCores))) {
@@ -112,14 +160,14 @@ final class Admission {
             }
         }
         for (Grant grant : speculative) {
-            if (!grant.demand.running() && maySpeculate(grant) && grant.leastCores <= freeCores - setAside) {
+            if (!grant.demand.running() && maySpeculate(grant) && grant.leastCores <= freeCores) {
                 give(grant, grant.leastCores);
             }
         }
     }
 
     private boolean maySpeculate(Grant grant) {
-        long mostBytes = capacity.bytesPerCore() / SPECULATIVE_MEMORY_DIVISOR * capacity.cores();
+        long mostBytes = capacity.bytesPerCore() / SPARE_DIVISOR * capacity.cores();
         return grant.demand.progress().memoryBytes() <= mostBytes && grant.demand.leastCores() <= 1;
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * <ol>
  *   <li>{@link Admission} chooses the tasks that run, on the fewest cores that each can have.
- *   <li>{@link Widening} gives the other cores to those that would end last.
+ *   <li>{@link Widening} gives the other cores to those that would end last, as far as they say that they can use them.
  *   <li>{@link Hysteresis} leaves out the changes of group that cost more than they gain.
  * </ol>
  *

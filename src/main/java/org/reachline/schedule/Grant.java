@@ -5,59 +5,68 @@ import org.reachline.task.Progress;
 
 /** A demand during one allocation, with the cores that it has been given so far. */
 final class Grant {
-    /** A group grows once its members' memory is this full, which leaves time for the move. */
-    private static final double MEMORY_FILL = 0.7;
+    /** A move holds up the whole group, so a group grows by this factor at least. */
+    static final double LEAST_GROWTH = 1.25;
 
-    /** n cores are n^0.65 times as fast as one if the task can use 64 or fewer, and n^0.85 from 256 on. */
-    private static final double NARROW_EXPONENT = 0.65;
-
-    private static final double WIDE_EXPONENT = 0.85;
-    private static final int NARROW_CORES = 64;
-    private static final int WIDE_CORES = 256;
-
-    /** A task runs for this long before it may be suspended, and longer the more each core has to save and load. */
+    /** A turn is long against the time in which each core saves and loads its states. */
     private static final long LEAST_TURN_MILLIS = 3_000;
 
-    private static final long BYTES_PER_TURN_MILLI = 20_000;
+    private static final int TRANSFERS_PER_TURN = 5;
 
     final Demand demand;
     final double remainingMillis;
     final int leastCores;
     final int usefulCores;
-    private final double exponent;
+
+    /** For how long it stands still when its group changes. */
+    final long moveMillis;
+
+    /** For how long it runs before it may be suspended. */
+    final long turnMillis;
+
+    /** Whether it needs most of the cores for their memory. */
+    final boolean bulky;
+
     int cores;
 
     Grant(Demand demand, Capacity capacity) {
         this.demand = demand;
-        remainingMillis = demand.remainingMillis();
-        long forMemory = (long) Math.ceil(demand.progress().memoryBytes() / (MEMORY_FILL * capacity.bytesPerCore()));
-        leastCores = Math.clamp(Math.max(forMemory, demand.leastCores()), 1, capacity.cores());
-        usefulCores = Math.max(1, demand.progress().usefulCores());
-        double width = Math.clamp((usefulCores - NARROW_CORES) / (double) (WIDE_CORES - NARROW_CORES), 0, 1);
-        exponent = NARROW_EXPONENT + width * (WIDE_EXPONENT - NARROW_EXPONENT);
+        int held = demand.heldCores();
+        int forMemory = demand.coresForMemory(capacity);
+        long transferMillis = Capacity.transferMillis(demand.progress().memoryBytes() / Math.max(forMemory, held));
+        moveMillis = capacity.moveMillis() + transferMillis;
+        turnMillis = LEAST_TURN_MILLIS + TRANSFERS_PER_TURN * transferMillis;
+        leastCores = Math.min(capacity.cores(), leastCores(forMemory, held));
+        usefulCores = Math.clamp(demand.progress().usefulCores(), 1, capacity.cores());
+        remainingMillis = demand.remainingMillis(usefulCores);
+        bulky = forMemory > Math.max(1, capacity.cores() / 2);
+    }
+
+    /** A group that grows for its memory gets room for more. One that is nearly full, or still moving, does not shrink. */
+    private int leastCores(int forMemory, int held) {
+        if (held == 0 || forMemory == 1) {
+            return forMemory;
+        } else if (forMemory > held) {
+            return Math.max(forMemory, (int) Math.ceil(LEAST_GROWTH * held));
+        }
+        return demand.steadyMillis() < moveMillis ? held : Math.min(held, (int) Math.ceil(LEAST_GROWTH * forMemory));
     }
 
     static int coresOf(Collection<Grant> grants) {
         return grants.stream().mapToInt(grant -> grant.cores).sum();
     }
 
-    /** Returns the time until it ends on a group of this size. */
+    /** Returns the time until it ends on a group of this size. What a group wastes shows in the time that it reports. */
     double millisOn(int group) {
-        return group <= 1 ? remainingMillis : remainingMillis / Math.pow(Math.min(group, usefulCores), exponent);
-    }
-
-    /** Returns the cores that it needs on average to end in this time: less than one if it has time to spare. */
-    double coresToEndIn(double millis) {
-        double speed = remainingMillis / millis;
-        return speed <= 1 ? speed : Math.min(usefulCores, Math.pow(speed, 1 / exponent));
+        return remainingMillis / Math.clamp(group, 1, usefulCores);
     }
 
     /** Only a search has checkpoints. To stop any other phase would throw its work away. */
+    boolean searching() {
+        return demand.running() && demand.progress().phase() == Progress.Phase.SEARCHING;
+    }
+
     boolean suspendable() {
-        Progress progress = demand.progress();
-        return demand.running()
-                && progress.phase() == Progress.Phase.SEARCHING
-                && demand.stateMillis()
-                        >= LEAST_TURN_MILLIS + progress.memoryBytes() / demand.heldCores() / BYTES_PER_TURN_MILLI;
+        return searching() && demand.stateMillis() >= turnMillis;
     }
 }

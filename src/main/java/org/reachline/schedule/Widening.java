@@ -9,17 +9,14 @@ import java.util.Queue;
 import java.util.function.ToIntFunction;
 
 /**
- * Gives out the cores that admission has left, one at a time to the task that would end last. Speed-up is sub-linear, so
- * this makes all end together on the smallest groups that allow it.
+ * Gives out the cores that admission has left, one at a time to the task that would end last. So all end together,
+ * on the smallest groups that allow it, and small groups waste least.
  *
  * <p>First each owner is brought up to a third of an equal share, so that one giant cannot hold everybody else to one
  * core. Speculative tasks get only what needed ones cannot use.
  */
 final class Widening {
     private static final int GUARANTEE_DIVISOR = 3;
-
-    /** A task that is known to end within this many moves' time gets no more cores. */
-    private static final int LEAST_MOVES_LEFT = 2;
 
     private record Candidate(Grant grant, double millis) {}
 
@@ -58,7 +55,7 @@ final class Widening {
     private void offer(Queue<Candidate> queue, Grant grant, ToIntFunction<Grant> mostCores) {
         if (grant.cores < mostCores.applyAsInt(grant)) {
             double millis = grant.millisOn(grant.cores);
-            if (grant.demand.overdue() || millis > LEAST_MOVES_LEFT * capacity.moveMillis()) {
+            if (millis > capacity.moveMillis()) {
                 queue.add(new Candidate(grant, millis));
             }
         }

@@ -34,6 +34,10 @@ public record Progress(long states, long frontier, Phase phase, long cpuMillis, 
         return new Progress(states, frontier, states > 0 ? Phase.SEARCHING : Phase.PREPARING, 0, 1, 0);
     }
 
+    public Progress withMemoryBytes(long bytes) {
+        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes);
+    }
+
     /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
     public Progress plus(Progress other) {
         return new Progress(

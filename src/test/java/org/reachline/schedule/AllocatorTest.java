@@ -17,7 +17,7 @@ class AllocatorTest {
 
     @Test
     void groupsAreSizedSoThatTheirTasksEndTogether() {
-        assertThat(allocate(30, searching("ann", 157, 1), searching("ann", 100, 1)))
+        assertThat(allocate(30, searching("ann", 200, 1), searching("ann", 100, 1)))
                 .containsExactly(20, 10);
     }
 
@@ -61,7 +61,7 @@ class AllocatorTest {
 
     @Test
     void anUnknownTaskOvertakesAKnownOneAsItAges() {
-        int[] young = allocate(60, unknown(10), searching("ann", 100, 1));
+        int[] young = allocate(60, unknown(0.5), searching("ann", 100, 1));
         int[] old = allocate(60, unknown(200), searching("ann", 100, 1));
         assertThat(young[0]).isLessThan(young[1]);
         assertThat(old[0]).isGreaterThan(2 * old[1]);
@@ -72,6 +72,28 @@ class AllocatorTest {
         Demand waiter = new Demand("bob", true, 5_000, Progress.NONE, 1, 0, 2_000, 2_000);
         assertThat(allocate(1, searching("ann", 1_000, 1), waiter)).containsExactly(0, 1);
         assertThat(allocate(1, composing("ann", 1_000), waiter)).containsExactly(1, 0);
+    }
+
+    @Test
+    void aWaiterThatNeedsManyCoresSuspendsATaskThatHoldsMostOfTheMemory() {
+        assertThat(allocate(395, holding(320, 320, LONG_AGO_MILLIS), holding(80, 0, 1_000)))
+                .containsExactly(320, 0);
+        assertThat(allocate(395, holding(320, 320, LONG_AGO_MILLIS), holding(80, 0, 2_000)))
+                .containsExactly(0, 80);
+    }
+
+    @Test
+    void aTaskThatNeedsAllCoresGivesWayAndThenSuspendsAllOthers() {
+        Demand one = holding(1, 1, LONG_AGO_MILLIS);
+        Demand some = holding(50, 50, LONG_AGO_MILLIS);
+        assertThat(allocate(395, one, some, holding(395, 0, 5_000))).containsExactly(1, 50, 0);
+        assertThat(allocate(395, one, some, holding(395, 0, LONG_AGO_MILLIS))).containsExactly(0, 0, 395);
+    }
+
+    @Test
+    void whenMemoryIsShortTheSmallestGroupMakesRoomForTheLargest() {
+        assertThat(allocate(100, holding(41, 40, 0), holding(35, 35, 0), holding(25, 25, 0)))
+                .containsExactly(50, 35, 0);
     }
 
     @Test
@@ -143,6 +165,12 @@ class AllocatorTest {
     private static Demand composing(String owner, long cpuSeconds) {
         Progress progress = new Progress(0, 0, Phase.COMPOSING, 0, 1, 0);
         return new Demand(owner, true, cpuSeconds * 1_000, progress, 1, 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+    }
+
+    /** Returns a narrow search that needs some cores for its memory. */
+    private static Demand holding(int neededCores, int heldCores, long stateMillis) {
+        Progress progress = progress(1_000, 1, neededCores * (7 * BYTES_PER_CORE / 10) - 1_000);
+        return new Demand("ann", true, 0, progress, 1, heldCores, stateMillis, LONG_AGO_MILLIS);
     }
 
     private static Demand unknown(double usedCpuSeconds) {

@@ -10,7 +10,7 @@ import org.reachline.transport.Peer;
 /**
  * The nodes that a leader knew of, for the next one. One thread uses it.
  *
- * <p>They are only shown to operators, so nobody waits for a write, and none is made while the disks are nearly full.
+ * <p>No promise rests on them, so nobody waits for a write, and none is made while the disks are nearly full.
  */
 public final class NodeLedger {
     private static final String KEY = "nodes/known";

@@ -52,8 +52,9 @@ public final class Leader {
         this.lead = new Lead(
                 self, catalog.term(), catalogMembers, environment, jobs, new CheckpointLedger(catalog), meters);
 
-        this.scheduler = new Scheduler(lead);
-        this.lost = new LostNodes(environment, new NodeLedger(catalog));
+        NodeLedger nodes = new NodeLedger(catalog);
+        this.scheduler = new Scheduler(lead, nodes.read());
+        this.lost = new LostNodes(environment, nodes);
         this.sessions = new Sessions(lead, scheduler, lost);
         this.desk = new Desk(lead, catalog, scheduler, lost, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();

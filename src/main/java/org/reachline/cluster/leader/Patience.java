@@ -23,10 +23,13 @@ final class Patience {
     }
 
     /**
-     * Returns three times the longest recent silence that ended well, or the longest wait if many are quiet at once.
+     * Returns three times the longest recent silence that ended well, or the longest wait if many are quiet at once, or
+     * if the worker's process only stands still, as in a pause of its collector.
      */
-    long millis(int quietNodes, int nodes) {
+    long millis(boolean standsStill, int quietNodes, int nodes) {
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
-        return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
+        return standsStill || massSilence
+                ? LONGEST_MILLIS
+                : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
     }
 }

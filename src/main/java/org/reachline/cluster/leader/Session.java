@@ -1,7 +1,10 @@
 package org.reachline.cluster.leader;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.protocol.Channel;
+import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Order;
@@ -16,6 +19,9 @@ final class Session {
     private final Channel<Order> channel;
     private Sender sender;
     private long heardMillis;
+
+    /** Whether its port is open, as asked once in its present silence. */
+    private Optional<CompletableFuture<Boolean>> listening = Optional.empty();
 
     /** The pace that the worker was last told, and so expects. */
     private Heartbeats told = Heartbeats.BRISK;
@@ -44,6 +50,12 @@ final class Session {
         heardMillis = Math.min(nowMillis, heardMillis + millis);
     }
 
+    /** Tells whether a silent worker's process is known to be there still. The first call begins to find out. */
+    boolean standsStill(Environment environment) {
+        listening = listening.or(() -> Optional.of(environment.isListening(peer)));
+        return listening.orElseThrow().getNow(false);
+    }
+
     /** Tells whether the link that the worker last spoke on is closed. */
     boolean broken() {
         return sender.broken();
@@ -56,6 +68,7 @@ final class Session {
     /** Takes a frame, and returns the reports that are new. */
     List<Report> receive(Frame<Report> frame, long nowMillis) {
         heardMillis = nowMillis;
+        listening = Optional.empty();
         return channel.receive(frame, nowMillis);
     }
 

@@ -128,9 +128,14 @@ final class Sessions {
                 .toList()
                 .forEach(session -> close(session, "its link broke"));
         Heartbeats pace = pace();
-        int quiet = silentFor(pace.quietMillis()).size();
-        for (Session session : silentFor(patience.millis(quiet, byNumber.size()) + pace.slackMillis())) {
-            close(session, "silent for " + session.silenceMillis(nowMillis) + " ms");
+        List<Session> quiet = silentFor(pace.quietMillis());
+        int nodes = byNumber.size();
+        for (Session session : quiet) {
+            long silenceMillis = session.silenceMillis(nowMillis);
+            if (silenceMillis
+                    >= patience.millis(session.standsStill(environment), quiet.size(), nodes) + pace.slackMillis()) {
+                close(session, "silent for " + silenceMillis + " ms");
+            }
         }
         byNumber.values().forEach(session -> session.flush(pace, nowMillis));
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.reachline.cluster.protocol.Environment;
@@ -14,6 +15,7 @@ import org.reachline.cluster.protocol.Sender;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Listener;
 import org.reachline.transport.Peer;
+import org.reachline.transport.PortProbe;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
 import org.reachline.transport.WayBack;
@@ -86,6 +88,12 @@ final class EventLoop implements Environment, AutoCloseable {
     @Override
     public void send(Peer to, Packet packet) {
         var _ = transport.send(to, Topic.SCHEDULE, Cbor.write(packet));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isListening(Peer node) {
+        return CompletableFuture.supplyAsync(
+                () -> PortProbe.isListening(node.host(), node.port()), Thread::startVirtualThread);
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.reachline.cluster.process;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Readiness;
 import org.reachline.transport.NettyTransport;
 import org.reachline.transport.Peer;
+import org.reachline.transport.PortProbe;
 
 /** Starts the nodes that are down, a few at a time, and waits until they are ready. */
 final class Launch {
@@ -77,14 +77,7 @@ final class Launch {
     }
 
     private boolean servesHttp(Peer node) {
-        if (!cluster.catalog().contains(node)) {
-            return true;
-        }
-        try (var _ = new Socket(node.host(), ClusterFile.apiPort(node))) {
-            return true;
-        } catch (IOException notYet) {
-            return false;
-        }
+        return !cluster.catalog().contains(node) || PortProbe.isListening(node.host(), ClusterFile.apiPort(node));
     }
 
     private IOException failure(Peer node, String what) {

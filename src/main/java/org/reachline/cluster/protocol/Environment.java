@@ -20,6 +20,9 @@ public interface Environment extends Executor {
     /** Sends a packet, which may be lost. */
     void send(Peer to, Packet packet);
 
+    /** Tells whether a node's machine takes a connection for it, which it does even while the node stands still. */
+    CompletableFuture<Boolean> isListening(Peer node);
+
     /** Handles a future's value, or else its failure, on the one thread. */
     default <T> void when(CompletableFuture<T> future, Consumer<T> success, Consumer<Throwable> failure) {
         var _ = future.whenComplete((value, error) -> execute(() -> {

@@ -52,6 +52,14 @@ final class Attempt {
         return seats.stream().anyMatch(seat -> seat.host().attempts.size() > 1);
     }
 
+    /** Returns the members that hold memory: the first, and others unless they have said that they are empty. */
+    List<Host> holders() {
+        return seats.stream()
+                .map(Seat::host)
+                .filter(host -> host.equals(coordinator) || host.vitals.usedMemoryBytes() > 0)
+                .toList();
+    }
+
     /** Takes these seats in place of those that it has. */
     void moveTo(List<Seat> group, long nowMillis) {
         if (!suspended()) {
@@ -60,6 +68,7 @@ final class Attempt {
         seats.forEach(seat -> seat.host().attempts.remove(this));
         seats = List.copyOf(group);
         cores = Seat.coresOf(seats);
+        run.memory.regroup(nowMillis);
         seats.forEach(seat -> seat.host().attempts.put(this, seat.threads()));
         holdCores(1);
         run.history.hold(cores, nowMillis);

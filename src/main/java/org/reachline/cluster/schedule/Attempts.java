@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;
@@ -16,6 +15,7 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +100,8 @@ final class Attempts {
     void review() {
         long nowMillis = environment.nowMillis();
         for (Attempt attempt : List.copyOf(all())) {
-            attempt.run.history.observe(attempt.progress, nowMillis);
+            Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
+            attempt.run.history.observe(weighed, nowMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
@@ -179,13 +180,8 @@ final class Attempts {
     /** A run that fits in none of the present nodes fails only once no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
-        boolean again = run.retries.runOutOfMemory(attempt, fleet.largestGroup());
-        OptionalLong returnMillis = fleet.awaitsNodesUntil(environment.nowMillis());
-        if (!again && run.mayTakeMoreNodes() && returnMillis.isPresent()) {
-            run.retries.awaitMoreNodesThan(attempt.seats().size(), returnMillis.getAsLong());
-            again = true;
-        }
-        again = again || run.retries.allowSpilling();
+        boolean moreNodes = attempt.seats().size() < fleet.largestGroup() || fleet.awaitsNodes(environment.nowMillis());
+        boolean again = run.retries.runOutOfMemory(attempt, moreNodes && run.mayTakeMoreNodes());
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {
@@ -223,6 +219,7 @@ final class Attempts {
         attempt.run.formerHosts = attempt.seats().stream().map(Seat::host).toList();
         attempt.run.attempt = null;
         attempt.moveTo(List.of(), environment.nowMillis());
+        attempt.run.formerHosts.forEach(Host::noteEnded);
         byNumber.remove(attempt.number);
     }
 }

@@ -21,11 +21,13 @@ final class CoreSharing {
                 .thenComparingLong(change -> -change.demand.expectedMillis());
     }
 
+    private final Fleet fleet;
     private final Runs runs;
     private final Attempts attempts;
     private final SpreadRuns spreadRuns;
 
     CoreSharing(Fleet fleet, Runs runs, Attempts attempts) {
+        this.fleet = fleet;
         this.runs = runs;
         this.attempts = attempts;
         spreadRuns = new SpreadRuns(fleet, attempts);
@@ -38,7 +40,7 @@ final class CoreSharing {
         List<Run> sized = new ArrayList<>();
         List<Run> spread = new ArrayList<>();
         for (Run run : runs.all()) {
-            if (run.attempt == null && run.retries.mayRetry(usable.size(), nowMillis)) {
+            if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
                 (run.spread() > 0 ? spread : sized).add(run);
             } else if (run.attempt != null && !run.attempt.suspended() && run.spread() == 0) {
                 sized.add(run);
@@ -46,12 +48,13 @@ final class CoreSharing {
         }
         spreadRuns.start(spread, usable, nowMillis);
         List<Demand> demands = sized.stream().map(run -> run.demand(nowMillis)).toList();
-        int[] cores = Allocator.allocate(demands, capacity(usable, demands));
+        Capacity capacity = capacity(usable, demands);
+        int[] cores = Allocator.allocate(demands, capacity);
         IntStream.range(0, cores.length)
                 .filter(index -> cores[index] != demands.get(index).heldCores())
                 .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
                 .sorted(Change.ORDER)
-                .forEach(change -> apply(change, usable));
+                .forEach(change -> apply(change, usable, capacity));
     }
 
     /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
@@ -65,11 +68,18 @@ final class CoreSharing {
         return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS);
     }
 
-    private void apply(Change change, List<Host> usable) {
+    private void apply(Change change, List<Host> usable, Capacity capacity) {
         Run run = change.run();
         Attempt attempt = run.attempt;
         if (attempt == null) {
-            attempts.start(run, Placement.forStart(run, change.cores(), usable), usable);
+            List<Seat> seats = Placement.forStart(
+                    run,
+                    change.cores(),
+                    Math.min(change.cores(), change.demand().coresForMemory(capacity)),
+                    usable);
+            if (!seats.isEmpty()) {
+                attempts.start(run, seats, usable);
+            }
         } else if (change.cores() == 0) {
             attempts.suspend(attempt);
         } else if (change.cores() < attempt.cores()) {

@@ -7,13 +7,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.transport.Peer;
 
@@ -64,11 +64,17 @@ final class Fleet {
         expectedUntilMillis = nowMillis + RETURN_MILLIS;
     }
 
-    /** Returns until when missing nodes may come back, if any are missing. */
-    OptionalLong awaitsNodesUntil(long nowMillis) {
-        return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis
-                ? OptionalLong.of(expectedUntilMillis)
-                : OptionalLong.empty();
+    /** Expects the nodes that an earlier leader had, or had only just lost. */
+    void expectBack(NodeLedger.Nodes former, long wallMillis, long nowMillis) {
+        long justLost = former.lost().stream()
+                .filter(node -> wallMillis - node.lostMillis() < RETURN_MILLIS)
+                .count();
+        expect(former.up().size() + (int) justLost, nowMillis);
+    }
+
+    /** Tells whether nodes are missing that may still come back. */
+    boolean awaitsNodes(long nowMillis) {
+        return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis;
     }
 
     /** Leaves out the catalog's members, if the cluster is large enough to do without them. */

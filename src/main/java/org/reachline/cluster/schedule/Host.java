@@ -61,6 +61,27 @@ final class Host {
         return hello.memoryBytes();
     }
 
+    /** Returns its free cores that come with this much free memory each. A group that is leaving still holds its own. */
+    int freeCoresWith(long bytesEach) {
+        long needed = Math.clamp(bytesEach, 1, Math.max(1, memoryBytes() / cores()));
+        return Math.clamp(freeMemoryBytes() / needed, 0, freeCores());
+    }
+
+    boolean mostlyFull() {
+        return freeMemoryBytes() < memoryBytes() / 2;
+    }
+
+    long freeMemoryBytes() {
+        return memoryBytes() - vitals.usedMemoryBytes();
+    }
+
+    /** Notes that an attempt has ended here. That frees its memory before the next heartbeat can say so. */
+    void noteEnded() {
+        if (attempts.isEmpty()) {
+            vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.progress());
+        }
+    }
+
     boolean hasDisk() {
         return vitals.freeDiskBytes() >= LEAST_DISK_BYTES;
     }

@@ -1,20 +1,17 @@
 package org.reachline.cluster.schedule;
 
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.task.Progress;
 
-/** An unfinished job. What it has asked for and been told outlives its driver, so that the next one loses nothing. */
+/** An unfinished job. What it has asked for outlives its driver. */
 final class Job {
     final LedgerEntry entry;
     final Owner owner;
     final Set<Run> awaited = new LinkedHashSet<>();
-    final Map<String, Order.Reply> replies = new HashMap<>();
 
     @Nullable
     Host driver;
@@ -36,7 +33,6 @@ final class Job {
     }
 
     void reply(Order.Reply reply) {
-        replies.put(reply.run(), reply);
         if (driver != null) {
             driver.send(reply);
         }

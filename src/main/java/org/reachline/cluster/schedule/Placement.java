@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of a group whose number of cores is given. */
@@ -20,28 +21,45 @@ final class Placement {
     /** The catalog's members come last, and before them the nodes that read models, since those are slow at times. */
     private static final Comparator<Host> BEST_FIRST = Comparator.<Host>comparingInt(
                     host -> host.heldCores - host.cores())
+            .thenComparing(Host::mostlyFull)
             .thenComparing(host -> host.catalogMember)
             .thenComparingInt(host -> host.driven.size());
 
     private Placement() {}
 
-    /** Returns the group of a new attempt. If no core is free, it shares one. */
-    static List<Seat> forStart(Run run, int cores, List<Host> usable) {
+    /**
+     * Returns the group of a new attempt. If no core is free, it shares one. It has none yet if it needs memory that
+     * another group has still to give up.
+     */
+    static List<Seat> forStart(Run run, int cores, int leastCores, List<Host> usable) {
         List<Seat> seats = grown(run, List.of(), cores, usable);
+        if (Seat.coresOf(seats)
+                        < Math.min(
+                                leastCores,
+                                usable.stream().mapToInt(Host::freeCores).sum())
+                && leastCores > 1) {
+            return List.of();
+        }
         return seats.isEmpty() ? List.of(new Seat(toShare(usable), 1)) : inFormerPlaces(run, seats);
     }
 
-    /** Adds free cores to a group until it has this many or none is left: first those of its own nodes. */
+    /**
+     * Adds free cores to a group until it has this many or none is left: first those of its own nodes, and then those with
+     * room for a share of its states.
+     */
     static List<Seat> grown(Run run, List<Seat> group, int cores, List<Host> usable) {
         Map<Host, Integer> threads = new LinkedHashMap<>();
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
         int missing = cores - Seat.coresOf(group);
-        List<Host> free = usable.stream().filter(host -> host.freeCores() > 0).toList();
+        long bytesEach = run.history.progress().memoryBytes() / cores;
+        ToIntFunction<Host> room = host -> threads.containsKey(host) ? host.freeCores() : host.freeCoresWith(bytesEach);
+        List<Host> free =
+                usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<Host> candidates = new ArrayList<>(preferredBy(run, free));
         candidates.sort(Comparator.comparing(host -> !threads.containsKey(host)));
         for (Iterator<Host> next = candidates.iterator(); missing > 0 && next.hasNext(); ) {
             Host host = next.next();
-            int taken = Math.min(missing, host.freeCores());
+            int taken = Math.min(missing, room.applyAsInt(host));
             threads.merge(host, taken, Integer::sum);
             missing -= taken;
         }
@@ -101,13 +119,14 @@ final class Placement {
         return ordered;
     }
 
-    /** Chooses the node where a further task does least harm: outside any group, and working for the busiest owner. */
+    /** Chooses the node where a further task does least harm: with memory, outside any group, and working for the busiest owner. */
     private static Host toShare(List<Host> usable) {
         Multiset<Owner> load = HashMultiset.create();
         usable.forEach(host -> host.attempts.keySet().forEach(attempt -> load.add(attempt.payer.owner)));
         return Collections.min(
                 usable,
-                Comparator.<Host, Boolean>comparing(host -> host.largestGroup() > 1)
+                Comparator.comparing(Host::mostlyFull)
+                        .thenComparing(host -> host.largestGroup() > 1)
                         .thenComparingInt(host -> host.heldCores - host.cores())
                         .thenComparingInt(host -> -host.attempts.keySet().stream()
                                 .mapToInt(attempt -> load.count(attempt.payer.owner))

@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.List;
+
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
     /** What a failure costs of a run's allowance. The likelier it is to repeat, the more. */
@@ -20,7 +22,9 @@ final class RetryPolicy {
     private static final int ALLOWANCE = 60;
     private static final long LONGEST_PAUSE_MILLIS = 8_000;
     private static final long NARROWED_MILLIS = 30_000;
-    private static final int MEMORY_GROWTH = 4;
+
+    /** On this many times the cores that it has filled, a run starts at two thirds full, and can grow in place. */
+    private static final double MEMORY_GROWTH = 1.5;
 
     private int spent;
     private int sinceCheckpoint;
@@ -39,7 +43,6 @@ final class RetryPolicy {
      */
     boolean fail(Kind kind, int cores, long quietMillis, long nowMillis) {
         spent += kind.cost;
-        nodesTooFew = 0;
         if (kind != Kind.NODE_LOST) {
             sinceCheckpoint++;
             retryAtMillis = nowMillis + Math.min(LONGEST_PAUSE_MILLIS, quietMillis * Math.ceilDiv(sinceCheckpoint, 3));
@@ -53,38 +56,35 @@ final class RetryPolicy {
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
     void memberLost(long nowMillis) {
-        if (nowMillis < retryAtMillis && nodesTooFew == 0) {
+        if (nowMillis < retryAtMillis) {
             sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
             narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;
             retryAtMillis = nowMillis;
         }
     }
 
-    /** Records that memory ran out, and tells whether more can be had: nodes of its own, or more nodes. */
-    boolean runOutOfMemory(Attempt attempt, int largestGroup) {
-        int coresOfItsNodes =
-                attempt.seats().stream().mapToInt(seat -> seat.host().cores()).sum();
-        boolean crowded = coresForMemory < coresOfItsNodes && attempt.sharesNodes();
-        boolean canGrow = attempt.seats().size() < largestGroup && attempt.run.mayTakeMoreNodes();
-        coresForMemory = crowded ? coresOfItsNodes : coresOfItsNodes * MEMORY_GROWTH;
-        return crowded || canGrow;
-    }
-
-    /** Records that no more memory can be had, and tells whether the disk is still to be tried. */
-    boolean allowSpilling() {
-        boolean untried = !maySpill;
-        maySpill = true;
-        return untried;
+    /**
+     * Records that memory ran out, and tells whether there is more to try: nodes of its own, more nodes, or else the disk.
+     * It needs more than the nodes that held its states, or if that has failed before, than all that it had.
+     */
+    boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
+        List<Host> filled = coresForMemory == 0
+                ? attempt.holders()
+                : attempt.seats().stream().map(Seat::host).toList();
+        int filledCores = filled.stream().mapToInt(Host::cores).sum();
+        if (coresForMemory < filledCores && attempt.sharesNodes()) {
+            coresForMemory = filledCores;
+            return true;
+        }
+        coresForMemory = (int) Math.ceil(MEMORY_GROWTH * filledCores);
+        nodesTooFew = moreNodesToBeHad ? filled.size() : 0;
+        boolean again = moreNodesToBeHad || !maySpill;
+        maySpill |= !moreNodesToBeHad;
+        return again;
     }
 
     boolean maySpill() {
         return maySpill;
-    }
-
-    /** Holds the next attempt back until there are more nodes than these, or the time is up. */
-    void awaitMoreNodesThan(int nodes, long untilMillis) {
-        nodesTooFew = nodes;
-        retryAtMillis = untilMillis;
     }
 
     /** Records that the run has checkpoints from an attempt that was lost with an earlier leader. */
@@ -105,8 +105,9 @@ final class RetryPolicy {
         return sinceCheckpoint > 1 ? spent : 0;
     }
 
-    boolean mayRetry(int nodes, long nowMillis) {
-        return nowMillis >= retryAtMillis || (nodesTooFew > 0 && nodes > nodesTooFew);
+    /** It does not start on nodes that were too few for it, as long as others are expected. */
+    boolean mayRetry(int nodes, boolean moreExpected, long nowMillis) {
+        return nowMillis >= retryAtMillis && (nodes > nodesTooFew || !moreExpected);
     }
 
     int mostCores(long nowMillis) {

@@ -19,6 +19,7 @@ final class Run {
     final TaskSpec spec;
     final SequencedSet<Job> waiters = new LinkedHashSet<>();
     final RetryPolicy retries = new RetryPolicy();
+    final GroupMemory memory = new GroupMemory();
     final RunHistory history;
 
     /** Whether some job cannot end without it. */
@@ -72,7 +73,8 @@ final class Run {
 
     Demand demand(long nowMillis) {
         String owner = payer().entry.job().owner();
-        return history.demand(owner, confirmed, retries.coresForMemory(), retries.mostCores(nowMillis), nowMillis);
+        int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
+        return history.demand(owner, confirmed, leastCores, retries.mostCores(nowMillis), nowMillis);
     }
 
     /** Returns the exact number of nodes that the user asked for, or 0. */

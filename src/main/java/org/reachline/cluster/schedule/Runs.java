@@ -12,9 +12,11 @@ import org.reachline.cluster.protocol.TaskSpec;
 /** The runs that jobs wait for. Jobs that ask for the same run share it, and it lives as long as one of them waits. */
 final class Runs {
     private final CheckpointLedger checkpoints;
+    private final KeptReplies replies;
     private final Map<String, Run> byName = new LinkedHashMap<>();
 
-    Runs(CheckpointLedger checkpoints) {
+    Runs(CheckpointLedger checkpoints, KeptReplies replies) {
+        this.replies = replies;
         this.checkpoints = checkpoints;
     }
 
@@ -52,7 +54,9 @@ final class Runs {
         for (Job job : run.waiters) {
             job.awaited.remove(run);
             job.answeredStates += ending instanceof TaskEnding.Answered answered ? answered.states() : 0;
-            job.reply(new Order.Reply(job.id(), run.name(), ending, !job.equals(credited)));
+            Order.Reply reply = new Order.Reply(job.id(), run.name(), ending, !job.equals(credited));
+            replies.keep(job, reply);
+            job.reply(reply);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
@@ -25,6 +26,7 @@ public final class Scheduler {
     private final Fleet fleet;
     private final Drivers drivers;
     private final ActivityLog log = new ActivityLog();
+    private final KeptReplies replies = new KeptReplies();
     private final Runs runs;
     private final Attempts attempts;
     private final CoreSharing sharing;
@@ -35,12 +37,12 @@ public final class Scheduler {
 
     private boolean takingOver;
 
-    /** Admits the ledger's unfinished jobs. */
-    public Scheduler(Lead lead) {
+    /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
+    public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
         this.lead = lead;
         fleet = new Fleet(lead.self().name());
         drivers = new Drivers(lead.jobs(), lead.environment());
-        runs = new Runs(lead.checkpoints());
+        runs = new Runs(lead.checkpoints(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
         takeover = new Takeover(now());
@@ -50,9 +52,11 @@ public final class Scheduler {
                 .toList()
                 .reversed()
                 .forEach(entry -> inherited.add(add(entry)));
-        if (lead.jobs().newest().findAny().isPresent()) {
-            // Nothing tells how many nodes the earlier leaders had.
+        if (formerNodes.up().isEmpty() && !inherited.isEmpty()) {
+            // Nothing tells how many nodes these jobs had.
             fleet.expect(Integer.MAX_VALUE, now());
+        } else {
+            fleet.expectBack(formerNodes, lead.environment().wallMillis(), now());
         }
         takingOver = !inherited.isEmpty();
         if (inherited.isEmpty()) {
@@ -157,6 +161,7 @@ public final class Scheduler {
     private void remove(Job job) {
         List.copyOf(job.awaited).forEach(run -> withdraw(job, run));
         drivers.remove(job);
+        replies.forget(job);
         if (inherited.remove(job) && inherited.isEmpty()) {
             runs.forgetUnclaimedCheckpoints();
         }
@@ -186,14 +191,11 @@ public final class Scheduler {
 
     private void handleJob(Job job, Report.OfJob report) {
         switch (report) {
-            case Report.Ask ask -> {
-                Order.Reply known = job.replies.get(ask.task().run());
-                if (known == null) {
-                    runs.await(job, ask.task(), now()).tellSightings(job);
-                } else {
-                    job.reply(known);
-                }
-            }
+            case Report.Ask ask ->
+                replies.find(job, ask.task().run())
+                        .ifPresentOrElse(
+                                job::reply,
+                                () -> runs.await(job, ask.task(), now()).tellSightings(job));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(run -> run.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());

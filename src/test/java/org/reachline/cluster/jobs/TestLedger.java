@@ -90,6 +90,11 @@ final class TestLedger implements Environment, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> isListening(Peer node) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void send(Peer to, Packet packet) {
         throw new UnsupportedOperationException();
     }

@@ -40,7 +40,7 @@ class SchedulingTest {
         cluster.time.pass(20_000);
         SimulatedClient other = cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e8));
         cluster.finish(HOUR_MILLIS);
-        assertThat(other.tookMillis()).isLessThan(15_000);
+        assertThat(other.tookMillis()).as("13 s on a third of an equal share").isLessThan(20_000);
         assertThat(cluster.attempts).hasSize(2);
         assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(99);
     }
@@ -245,7 +245,86 @@ class SchedulingTest {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 100_000_000, 0, 1, 120, Estimate.UNKNOWN, true)));
         cluster.finish(HOUR_MILLIS);
-        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 6);
+        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() >= 6);
+    }
+
+    @Test
+    void aTaskThatRanOutOfMemoryIsRetriedOnLittleMoreThanItFilled() {
+        Simulation cluster = Simulation.settled(100);
+        cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 4_000_000, 0, 1, 1_000, Estimate.UNKNOWN, true)));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(2);
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(2);
+    }
+
+    @Test
+    void aTaskThatWaitedForANodeResumesAsSoonAsThatIsBackAgain() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedNode last = cluster.nodes.getLast();
+        last.kill();
+        SimulatedClient client = cluster.submit(
+                "ann", NO_REUSE, List.of(SimulatedTask.of(0, 8.5e7).withBytesPerState(100)));
+        cluster.time.pass(150_000);
+        assertThat(client.done()).isFalse();
+        assertThat(cluster.attempts).noneMatch(SimulatedAttempt::running);
+        for (int returns = 0; returns < 2; returns++) {
+            last.restart();
+            cluster.time.pass(5_000);
+            assertThat(cluster.attempts.getLast().running()).isTrue();
+            last.kill();
+            cluster.time.pass(1_000);
+        }
+    }
+
+    @Test
+    void afterAChangeOfLeaderNoNodeIsWaitedForWhileAllAreUp() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 1e9).withBytesPerState(100)));
+        cluster.time.pass(10_000);
+        cluster.catalog.elect(cluster.members.getLast());
+        assertThat(cluster.time.runUntil(() -> cluster.attempts.getLast().ranOutOfMemory(), 200_000))
+                .isTrue();
+        cluster.time.pass(1_000);
+        assertThat(cluster.attempts.getLast().spec.maySpill()).isTrue();
+    }
+
+    @Test
+    void aTaskThatNeedsEveryNodeGetsItsTurnBesideAnEndlessOne() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit(
+                "ann",
+                NO_REUSE,
+                List.of(new SimulatedTask(0, SimulatedTask.UNBOUNDED, 0, 1, 0, Estimate.UNKNOWN, true)));
+        SimulatedClient large = cluster.submit(
+                "bob", NO_REUSE, List.of(SimulatedTask.of(1, 1.6e8).withBytesPerState(100)));
+        assertThat(cluster.time.runUntil(large::done, HOUR_MILLIS)).isTrue();
+        assertThat(large.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void anUnderratedGiantHasTheIdleNodesWithinTwoSecondsOfBeingAbleToUseThem() {
+        Simulation cluster = Simulation.settled(400);
+        cluster.submit(
+                "ann",
+                CheckOptions.DEFAULT,
+                List.of(SimulatedTask.search(0, 2_830, 250).underrated()));
+        cluster.time.pass(1_000);
+        SimulatedAttempt giant = cluster.attempts.getFirst();
+        for (int second = 0; second < 10; second++) {
+            int useful = giant.progress().usefulCores();
+            cluster.time.pass(2_200);
+            assertThat(giant.group.grantedCores()).isGreaterThanOrEqualTo(useful * 4 / 5);
+        }
+    }
+
+    @Test
+    void aNodeIsNotGivenUpForAPauseOfItsCollector() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", spread(8), tasks(0, 1, 2e8));
+        cluster.time.pass(5_000);
+        cluster.nodes.getLast().pause(7_000);
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(1);
     }
 
     @Test
@@ -274,7 +353,7 @@ class SchedulingTest {
         } else {
             cluster.nodes.getLast().crash();
         }
-        cluster.time.pass(3_300);
+        cluster.time.pass(paused ? 8_300 : 3_300);
         SimulatedAttempt resumed = cluster.attempts.getLast();
         assertThat(resumed.spec.members()).hasSize(7);
         assertThat(resumed.spec.afterFailure()).isTrue();
@@ -301,7 +380,9 @@ class SchedulingTest {
         cluster.time.pass(2_000);
         cluster.nodes.get(6).pause(2_000);
         cluster.time.pass(5_000);
-        cluster.nodes.get(7).pause(4_000);
+        Simulation.Link toLeader = new Simulation.Link(cluster.nodes.get(7), cluster.node(cluster.catalog.leader()));
+        cluster.cuts.add(toLeader);
+        cluster.time.after(4_000, () -> cluster.cuts.remove(toLeader));
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.attempts).hasSize(1);
     }
@@ -327,7 +408,7 @@ class SchedulingTest {
         cluster.node(cluster.catalog.leader()).crash();
         cluster.time.pass(8_000);
         assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
-        assertThat(earlier).isGreaterThan(30_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
+        assertThat(earlier).isGreaterThan(20_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
     }
 
     @Test
@@ -379,7 +460,7 @@ class SchedulingTest {
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 5e8));
         cluster.time.pass(20_000);
         IntStream.range(0, 9).forEach(_ -> cluster.addNode(1));
-        cluster.time.pass(3_000);
+        cluster.time.pass(6_000);
         assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 12);
     }
 

@@ -19,19 +19,17 @@ import org.reachline.task.Progress;
 import org.reachline.task.Progress.Phase;
 
 /**
- * An attempt that prepares, composes, restores and searches at the pace of its {@link SimulatedGroup}, takes checkpoints,
+ * An attempt that prepares, composes, restores, searches and traces at the pace of its {@link SimulatedGroup}, takes checkpoints,
  * and suffers what happens to its members. Composing has no checkpoints, and starts over in each attempt.
  */
 final class SimulatedAttempt implements Engine.Coordinator {
     private static final long STEP_MILLIS = 100;
     private static final long MOST_PREPARING_MILLIS = 400;
     private static final long RESTORING_MILLIS = 1_000;
-
-    /** A search can use one more core for each so many states that it has found. */
-    private static final long STATES_PER_USEFUL_CORE = 20_000;
+    private static final long MOST_TRACING_MILLIS = 1_000;
 
     /** What a checkpoint entry and an answer hold. */
-    record Count(long attempt, long states) {}
+    record Count(long attempt, long states, double searchedMillis) {}
 
     final AttemptSpec spec;
     final SimulatedTask task;
@@ -47,13 +45,17 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private final CheckpointLog log;
     private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
 
-    /** The phases before the search, and the processor time that each still needs on the coordinator. */
+    /** The phases before or after the search, and the processor time that each still needs on the coordinator. */
     private final SortedMap<Phase, Double> prelude = new TreeMap<>();
 
     private long states;
+    private long savedStates;
+    private double searchedMillis;
     private long stepMillis;
     private long checkpointedMillis;
+    private boolean traced;
     private boolean committing;
+    private boolean holding;
     private boolean suspending;
 
     SimulatedAttempt(Simulation simulation, SimulatedNode.Life coordinator, AttemptSpec spec, CheckpointLog log) {
@@ -65,14 +67,19 @@ final class SimulatedAttempt implements Engine.Coordinator {
         group = new SimulatedGroup(simulation, this, spec.members());
         startedMillis = simulation.time.nowMillis();
         checkpointedMillis = startedMillis;
-        resumedStates = log.entries().isEmpty()
-                ? 0
-                : Cbor.read(log.entries().getFirst(), Count.class).states();
+        Count resumed = log.entries().isEmpty()
+                ? new Count(0, 0, 0)
+                : Cbor.read(log.entries().getFirst(), Count.class);
+        resumedStates = resumed.states();
+        searchedMillis = resumed.searchedMillis();
         states = resumedStates;
+        savedStates = resumedStates;
         prelude.put(
                 Phase.PREPARING, coordinator.warmUpMillis() + Math.min(MOST_PREPARING_MILLIS, task.cpuMillis() / 5.0));
         prelude.put(Phase.COMPOSING, (double) task.composeMillis());
-        prelude.put(Phase.RESTORING, resumedStates > 0 ? RESTORING_MILLIS : 0.0);
+        prelude.put(
+                Phase.RESTORING,
+                resumedStates > 0 ? RESTORING_MILLIS + group.wireMillis(states * task.bytesPerState()) : 0.0);
         scheduleStep();
     }
 
@@ -89,11 +96,26 @@ final class SimulatedAttempt implements Engine.Coordinator {
     public Progress progress() {
         long composed = task.composeMillis()
                 - prelude.getOrDefault(Phase.COMPOSING, 0.0).longValue();
-        if (!prelude.isEmpty()) {
-            return new Progress(0, 0, prelude.firstKey(), composed, 1, 0);
-        }
-        long cpuMillis = composed + states / SimulatedTask.STATES_PER_CORE_MILLI;
-        return new Progress(states, states / 5, Phase.SEARCHING, cpuMillis, width(), states * task.bytesPerState());
+        long cpuMillis = composed + (long) searchedMillis;
+        return switch (phase()) {
+            case SEARCHING -> new Progress(states, states / 5, Phase.SEARCHING, cpuMillis, width(), bytes());
+            case TRACING -> new Progress(states, 0, Phase.TRACING, cpuMillis, 1, 0);
+            default -> new Progress(0, 0, phase(), composed, 1, bytes());
+        };
+    }
+
+    boolean ranOutOfMemory() {
+        return ending.getNow(null) instanceof TaskEnding.NoVerdict failure
+                && failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
+    }
+
+    long bytesOn(SimulatedNode.Life life) {
+        return (long) (group.partOn(life) * (double) bytes());
+    }
+
+    /** Returns the time that it would still take on a group of average cores. */
+    double millisLeftOn(int cores) {
+        return task.millisOn(cores) * (1 - (double) states / Math.max(1, task.states()));
     }
 
     @Override
@@ -112,12 +134,20 @@ final class SimulatedAttempt implements Engine.Coordinator {
         ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.CANCELLED, "cancelled"));
     }
 
+    private Phase phase() {
+        return prelude.isEmpty() ? Phase.SEARCHING : prelude.firstKey();
+    }
+
+    private long bytes() {
+        return phase() == Phase.SEARCHING || phase() == Phase.RESTORING ? states * task.bytesPerState() : 0;
+    }
+
     private int width() {
-        return Math.clamp(states / STATES_PER_USEFUL_CORE, 1, task.usefulCores());
+        return task.widthAt(states);
     }
 
     private double statesPerMilli() {
-        return SimulatedTask.STATES_PER_CORE_MILLI * group.speed(task, width());
+        return holding ? 0 : SimulatedTask.STATES_PER_CORE_MILLI * group.speed(width());
     }
 
     private void scheduleStep() {
@@ -133,7 +163,11 @@ final class SimulatedAttempt implements Engine.Coordinator {
         if (ending.isDone()) {
             return;
         }
-        Set<SimulatedNode.Life> members = group.members();
+        if (traced && prelude.isEmpty()) {
+            ending.complete(new TaskEnding.Answered(states, Packed.ofValue(count())));
+            return;
+        }
+        Set<SimulatedNode.Life> members = traced ? Set.of(coordinator) : group.members();
         if (members.stream()
                 .anyMatch(member -> simulation.isCut(coordinator.node(), member.node())
                         || simulation.isCut(member.node(), coordinator.node()))) {
@@ -147,22 +181,26 @@ final class SimulatedAttempt implements Engine.Coordinator {
                 prelude.merge(prelude.firstKey(), -stepMillis * coordinator.speed(), Double::sum);
             }
             if (!ending.isDone()) {
-                group.advance(prelude.isEmpty());
+                group.advance(prelude.isEmpty(), bytes());
             }
         }
         scheduleStep();
     }
 
     private void search() {
-        states = Math.min(task.states(), states + (long) (statesPerMilli() * stepMillis));
+        long found = Math.min(task.states() - states, (long) (statesPerMilli() * stepMillis));
+        searchedMillis += SimulatedTask.workFactor(group.workingCores(width()))
+                * (double) found
+                / SimulatedTask.STATES_PER_CORE_MILLI;
+        states += found;
         long nowMillis = simulation.time.nowMillis();
-        if (states * task.bytesPerState()
-                > group.members().stream()
-                        .mapToLong(member -> member.node().memoryBytes())
-                        .sum()) {
+        if (found > 0
+                && group.members().stream()
+                        .anyMatch(member -> member.usedBytes() > member.node().memoryBytes())) {
             ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
         } else if (states == task.states()) {
-            ending.complete(new TaskEnding.Answered(states, Packed.ofValue(new Count(spec.number(), states))));
+            traced = true;
+            prelude.put(Phase.TRACING, Math.min(MOST_TRACING_MILLIS, task.cpuMillis() / 100.0));
         } else if (!committing
                 && (suspending
                         || nowMillis - checkpointedMillis
@@ -180,11 +218,23 @@ final class SimulatedAttempt implements Engine.Coordinator {
         group.members()
                 .forEach(member -> member.node().storedRuns.add(spec.task().run()));
         committing = true;
-        var _ = log.commit(Cbor.write(new Count(spec.number(), states))).whenComplete((_, failure) -> {
+        holding = last;
+        byte[] entry = Cbor.write(count());
+        long copyingMillis = group.wireMillis((states - savedStates) * task.bytesPerState());
+        savedStates = states;
+        coordinator.after(copyingMillis, () -> commit(entry, last));
+    }
+
+    private void commit(byte[] entry, boolean last) {
+        var _ = log.commit(entry).whenComplete((_, failure) -> {
             committing = false;
             if (last || failure != null) {
                 ending.complete(new TaskEnding.Interrupted("suspended"));
             }
         });
+    }
+
+    private Count count() {
+        return new Count(spec.number(), states, searchedMillis);
     }
 }

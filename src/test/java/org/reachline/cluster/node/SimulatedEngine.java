@@ -75,7 +75,7 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public long usedMemoryBytes() {
-        return 0;
+        return life.usedBytes();
     }
 
     @Override

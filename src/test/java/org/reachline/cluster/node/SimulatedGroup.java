@@ -1,25 +1,38 @@
 package org.reachline.cluster.node;
 
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.reachline.explore.Assignment;
 
 /**
- * The nodes of a simulated attempt. A node that is new to it needs a second to get ready, during which the old group
- * works on. Then the move stops the search for 0.2 to 0.5 s.
+ * The nodes of a simulated attempt, and the memory that it takes on each. A node that is new to it needs a second to get
+ * ready, during which the old group works on. Then the move stops the search for 0.2 to 0.5 s, and for as long as the
+ * states take on the wire. Until it is over, both the old and the new owner of a state hold it.
  */
 final class SimulatedGroup {
     private static final long JOINING_MILLIS = 1_000;
+    private static final long WIRE_BYTES_PER_MILLI = 100_000;
+
+    /** In a large group, the fullest owner holds this many times the mean. */
+    private static final double SKEW = 1.7;
 
     private final Simulation simulation;
     private final SimulatedAttempt attempt;
     private final Map<SimulatedNode.Life, Long> readyAtMillis = new HashMap<>();
     private Map<SimulatedNode.Life, Integer> present = Map.of();
     private Map<SimulatedNode.Life, Integer> wanted = Map.of();
-    private long moveAtMillis;
+
+    /** The part of all states that each member holds. */
+    private Map<SimulatedNode.Life, Double> parts = Map.of();
+
+    private Map<SimulatedNode.Life, Double> partsBeforeMove = Map.of();
     private long stoppedUntilMillis;
     int moves;
 
@@ -27,7 +40,7 @@ final class SimulatedGroup {
         this.simulation = simulation;
         this.attempt = attempt;
         resize(members);
-        seat();
+        seat(wanted);
     }
 
     Set<SimulatedNode.Life> members() {
@@ -43,50 +56,80 @@ final class SimulatedGroup {
         return wanted.values().stream().mapToInt(Integer::intValue).sum();
     }
 
+    /** Returns the part of all states that a node holds now. */
+    double partOn(SimulatedNode.Life life) {
+        return Math.max(parts.getOrDefault(life, 0.0), stopped() ? partsBeforeMove.getOrDefault(life, 0.0) : 0);
+    }
+
+    /** Returns the time in which all members send or receive their parts of so many bytes. */
+    long wireMillis(long bytes) {
+        return (long) (Collections.max(parts.values()) * (double) bytes / WIRE_BYTES_PER_MILLI);
+    }
+
     void resize(List<Assignment.Member> members) {
         wanted = new LinkedHashMap<>();
         members.forEach(member -> wanted.put(simulation.node(member.peer()).life(), member.threads()));
         long nowMillis = simulation.time.nowMillis();
-        moveAtMillis = nowMillis;
         for (SimulatedNode.Life life : wanted.keySet()) {
-            long readyMillis = readyAtMillis.computeIfAbsent(
-                    life, _ -> nowMillis + (readyAtMillis.isEmpty() ? 0 : JOINING_MILLIS));
-            moveAtMillis = Math.max(moveAtMillis, readyMillis);
+            readyAtMillis.putIfAbsent(life, nowMillis + (readyAtMillis.isEmpty() ? 0 : JOINING_MILLIS));
         }
     }
 
-    /** Makes the move that is due. Before the search has begun it costs nothing. */
-    void advance(boolean searching) {
+    /** Moves to the members that are ready. Before the search has begun it costs nothing. */
+    void advance(boolean searching, long bytes) {
         long nowMillis = simulation.time.nowMillis();
-        if (!wanted.equals(present) && nowMillis >= Math.max(moveAtMillis, stoppedUntilMillis)) {
-            seat();
+        Map<SimulatedNode.Life, Integer> ready = new LinkedHashMap<>(wanted);
+        ready.keySet().removeIf(life -> readyAtMillis.get(life) > nowMillis && !present.containsKey(life));
+        if (!ready.equals(present) && !stopped()) {
+            seat(ready);
             if (searching) {
+                double mostMoved = Sets.union(parts.keySet(), partsBeforeMove.keySet()).stream()
+                        .mapToDouble(life ->
+                                Math.abs(parts.getOrDefault(life, 0.0) - partsBeforeMove.getOrDefault(life, 0.0)))
+                        .max()
+                        .orElseThrow();
                 moves++;
-                stoppedUntilMillis = nowMillis + simulation.time.random.nextLong(200, 500);
+                stoppedUntilMillis = nowMillis
+                        + simulation.time.random.nextLong(200, 500)
+                        + (long) (mostMoved * (double) bytes / WIRE_BYTES_PER_MILLI);
             }
         }
     }
 
-    /** Returns how many average cores it is worth now. Its slowest member paces it, and at first only one is ready. */
-    double speed(SimulatedTask task, int width) {
-        long nowMillis = simulation.time.nowMillis();
-        if (nowMillis <= stoppedUntilMillis) {
+    /** Returns the cores that search now. At first only one is ready. */
+    int workingCores(int width) {
+        return Math.min(width, readyMembers().mapToInt(present::get).sum());
+    }
+
+    /** Returns how many average cores it is worth now. Slow members get fewer states, which makes up for half. */
+    double speed(int width) {
+        if (stopped()) {
             return 0;
         }
-        int cores = 0;
-        double slowest = Double.MAX_VALUE;
-        for (SimulatedNode.Life life : members()) {
-            if (cores < width && readyAtMillis.get(life) <= nowMillis) {
-                cores += present.get(life);
-                slowest = Math.min(slowest, life.speed());
-            }
-        }
-        return slowest * task.speedUp(Math.min(cores, width));
+        DoubleSummaryStatistics speeds = readyMembers()
+                .limit(width)
+                .mapToDouble(SimulatedNode.Life::speed)
+                .summaryStatistics();
+        return (speeds.getMin() + speeds.getAverage()) / 2 * SimulatedTask.speedUp(workingCores(width), width);
     }
 
-    private void seat() {
-        present.keySet().forEach(life -> life.seated.remove(attempt));
-        present = wanted;
+    private Stream<SimulatedNode.Life> readyMembers() {
+        return members().stream().filter(life -> readyAtMillis.get(life) <= simulation.time.nowMillis());
+    }
+
+    private boolean stopped() {
+        return simulation.time.nowMillis() <= stoppedUntilMillis;
+    }
+
+    /** The last member is the fullest. Those that leave stay seated, without threads, for the memory that they hold. */
+    private void seat(Map<SimulatedNode.Life, Integer> group) {
+        present.keySet().forEach(life -> life.seated.put(attempt, 0));
+        present = group;
         present.forEach((life, threads) -> life.seated.put(attempt, threads));
+        partsBeforeMove = parts;
+        parts = new LinkedHashMap<>();
+        double total = cores() + SKEW - 1;
+        present.forEach((life, threads) ->
+                parts.put(life, (threads + (parts.size() == present.size() - 1 ? SKEW - 1 : 0)) / total));
     }
 }

@@ -31,7 +31,11 @@ final class SimulatedNight {
         WARM,
         COLD,
         /** With a dozen further tasks of 500 to 2,000 CPU-seconds. */
-        HEAVY
+        HEAVY,
+        /** With nine further tasks of 400 to 600 CPU-seconds, and one of 2,830 that is forecast at 4. */
+        GIANT,
+        /** With 29 further tasks that need two thirds of the memory of 400 nodes between them. */
+        BULKY
     }
 
     final Simulation cluster;
@@ -51,6 +55,13 @@ final class SimulatedNight {
         add(20, id -> SimulatedTask.search(id, random.nextDouble(3, 10), 16));
         add(144, id -> SimulatedTask.search(id, 2 * Math.pow(random.nextDouble(0.1, 1), 2), 4));
         add(kind == Kind.HEAVY ? 12 : 0, id -> SimulatedTask.search(id, random.nextDouble(500, 2_000), 300));
+        add(kind == Kind.GIANT ? 9 : 0, id -> SimulatedTask.search(id, random.nextDouble(400, 600), 100));
+        add(
+                kind == Kind.BULKY ? 29 : 0,
+                id -> SimulatedTask.search(id, random.nextDouble(300, 900), 100).withBytesPerState(50));
+        if (kind == Kind.GIANT) {
+            tasks.add(SimulatedTask.search(tasks.size(), 2_830, 250).underrated());
+        }
         ListMultimap<Integer, SimulatedTask> byRevision = ArrayListMultimap.create();
         tasks.forEach(task -> byRevision.put(random.nextInt(REVISIONS), task));
         cluster = new Simulation(seed, nodes, threads, LedgerLimits.DEFAULT);
@@ -112,10 +123,8 @@ final class SimulatedNight {
     /** Returns the longer of the total work spread evenly and the longest task on all the cores that it can use. */
     double workAndPathSeconds() {
         double work = tasks.stream().mapToLong(SimulatedTask::cpuMillis).sum() / (double) cores;
-        double path = tasks.stream()
-                .mapToDouble(task -> task.cpuMillis() / task.speedUp(cores))
-                .max()
-                .orElseThrow();
+        double path =
+                tasks.stream().mapToDouble(task -> task.millisOn(cores)).max().orElseThrow();
         return Math.max(work, path) / 1e3;
     }
 
@@ -139,7 +148,7 @@ final class SimulatedNight {
             for (SimulatedAttempt attempt : running) {
                 int held = attempt.group.grantedCores();
                 Progress progress = attempt.progress();
-                double leftMillis = (attempt.task.cpuMillis() - progress.cpuMillis()) / attempt.task.speedUp(held);
+                double leftMillis = attempt.millisLeftOn(held);
                 if (held <= idle && 2 * held <= progress.usefulCores() && leftMillis > 2_000) {
                     longestMillis = Math.max(
                             longestMillis, nowMillis - narrowSinceMillis.computeIfAbsent(attempt, _ -> nowMillis));

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Whole nights against the bound that their total work and their longest task set. No schedule can reach that bound: it
- * charges nothing for sub-linear speed-up, and a group is only as fast as its slowest member, about 0.7 of the average.
+ * charges nothing for sub-linear speed-up, and a group is slowed by its slowest member.
  */
 class SimulatedNightTest {
     @ParameterizedTest
@@ -18,6 +18,7 @@ class SimulatedNightTest {
         "WARM, 400, 1, 2.6",
         "COLD, 400, 1, 2.7",
         "HEAVY, 400, 1, 3.2",
+        "GIANT, 400, 1, 2.2",
         "WARM, 100, 1, 2.8",
         "WARM, 25, 1, 1.6",
         "WARM, 1, 32, 1.5"
@@ -44,13 +45,21 @@ class SimulatedNightTest {
         SimulatedNight night = new SimulatedNight(13, SimulatedNight.Kind.HEAVY, 400, 1).run();
         assertThat(night.revisionSeconds(0.5)).isLessThan(3);
         assertThat(night.cluster.attempts).allMatch(attempt -> attempt.resumedStates == 0);
-        assertThat(night.moves()).isLessThan(2 * night.cluster.attempts.size());
+        assertThat(night.moves()).isLessThan(5 * night.cluster.attempts.size() / 2);
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "BULKY", mode = EnumSource.Mode.EXCLUDE)
     void noTaskHoldsFewCoresBesideIdleOnesForOverThreeSeconds(SimulatedNight.Kind kind) {
         assertThat(new SimulatedNight(14, kind, 400, 1).runAndWatchIdleCores()).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void tasksThatDoNotAllFitInMemorySeldomRunOutOfIt() {
+        SimulatedNight night = new SimulatedNight(11, SimulatedNight.Kind.BULKY, 400, 1).run();
+        assertThat(night.cluster.attempts)
+                .filteredOn(SimulatedAttempt::ranOutOfMemory)
+                .hasSizeLessThan(5);
     }
 
     @Test

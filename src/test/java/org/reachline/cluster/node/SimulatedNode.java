@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
@@ -117,6 +118,13 @@ final class SimulatedNode {
             return processorSpeed / Math.max(1, load / threads);
         }
 
+        long usedBytes() {
+            return seated.keySet().stream()
+                    .filter(SimulatedAttempt::running)
+                    .mapToLong(attempt -> attempt.bytesOn(this))
+                    .sum();
+        }
+
         /** Returns the time that compiling adds to a task: much to the first of a process, and none to the others. */
         long warmUpMillis() {
             boolean cold = !compiled;
@@ -167,6 +175,14 @@ final class SimulatedNode {
         public void send(Peer to, Packet packet) {
             simulation.dialed.add(new Simulation.Link(SimulatedNode.this, simulation.node(to)));
             simulation.send(SimulatedNode.this, simulation.node(to), packet);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> isListening(Peer other) {
+            SimulatedNode node = simulation.node(other);
+            return CompletableFuture.completedFuture(node.life().alive()
+                    && !simulation.isCut(SimulatedNode.this, node)
+                    && !simulation.isCut(node, SimulatedNode.this));
         }
 
         private void runBatch() {

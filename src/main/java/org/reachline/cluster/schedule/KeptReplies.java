@@ -1,0 +1,40 @@
+package org.reachline.cluster.schedule;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import java.util.Optional;
+import org.reachline.cluster.protocol.Order;
+
+/**
+ * What unfinished jobs have been told, so that a job's next driver loses nothing. Past a limit no more is kept, and a task
+ * that is asked for again is answered again.
+ */
+final class KeptReplies {
+    private static final long MOST_BYTES = 32 << 20;
+    private static final int OVERHEAD_BYTES = 256;
+
+    private final Table<Job, String, Order.Reply> replies = HashBasedTable.create();
+    private long bytes;
+
+    Optional<Order.Reply> find(Job job, String run) {
+        return Optional.ofNullable(replies.get(job, run));
+    }
+
+    void keep(Job job, Order.Reply reply) {
+        if (bytes + bytesOf(reply) <= MOST_BYTES && !replies.contains(job, reply.run())) {
+            bytes += bytesOf(reply);
+            replies.put(job, reply.run(), reply);
+        }
+    }
+
+    void forget(Job job) {
+        bytes -= replies.row(job).values().stream()
+                .mapToLong(KeptReplies::bytesOf)
+                .sum();
+        replies.rowMap().remove(job);
+    }
+
+    private static long bytesOf(Order.Reply reply) {
+        return (long) OVERHEAD_BYTES + reply.cargoBytes();
+    }
+}

@@ -137,7 +137,9 @@ final class Owner implements AutoCloseable {
             return false;
         }
         shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(0, batch)));
-        if (batches.deliver(shards, inRounds() ? rounds.lastDeliverable() : Integer.MAX_VALUE)) {
+        // An owner that must send first ends no round, and its credit may depend on the batches that it holds back.
+        if (batches.deliver(
+                shards, inRounds() && !shards.outgoingIsLarge() ? rounds.lastDeliverable() : Integer.MAX_VALUE)) {
             return true;
         }
         if (shards.outgoingIsLarge()) {

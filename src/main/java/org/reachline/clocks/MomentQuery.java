@@ -30,12 +30,32 @@ public final class MomentQuery {
     /**
      * What is fixed about a level.
      *
+     * @param id is the same for equal levels, so that comparing two does not go through all below them
      * @param absent whether the set lacks the level, because its clock is 0
      * @param due the intervals of the boxes on this level alone, sorted by their low ends
      * @param sides this level's side of each box on several levels
      * @param lastSides whether that box constrains no level below
      */
     record Level(
+            int id,
+            boolean absent,
+            Interval guard,
+            List<Interval> due,
+            List<Interval> sides,
+            List<Boolean> lastSides,
+            @Nullable Level next) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Level that && id == that.id;
+        }
+
+        @Override
+        public int hashCode() {
+            return id;
+        }
+    }
+
+    private record LevelDescription(
             boolean absent,
             Interval guard,
             List<Interval> due,
@@ -80,7 +100,12 @@ public final class MomentQuery {
                 sides.add(box.side(index));
                 lastSides.add(box.constraintsFrom(index + 1) == 0);
             }
-            level = new Level(index == absentLevel, guard.side(index), own, sides, lastSides, level);
+            LevelDescription wanted =
+                    new LevelDescription(index == absentLevel, guard.side(index), own, sides, lastSides, level);
+            level = interner.intern(
+                    wanted,
+                    Level.class,
+                    id -> new Level(id, wanted.absent(), wanted.guard(), own, sides, lastSides, wanted.next()));
         }
         return intern(interner, requireNonNull(level), Box.all(wide.size()).sides());
     }

@@ -99,21 +99,15 @@ public final class Stepper {
 
     private void consider(int transition, int[] marking, long[] clocks) {
         Net.Arcs arcs = net.arcs(transition);
-        long opening = 0;
-        long closing = Waits.FOREVER;
         for (Take take : arcs.takes()) {
             if (marking[take.place()] < take.weight()) {
                 return;
             }
-            opening = Math.max(opening, take.earliest() - clocks[take.place()]);
-            if (take.hasDeadline()) {
-                closing = Math.min(closing, take.latest() - clocks[take.place()]);
-            }
         }
+        long opening = Waits.opening(arcs.timedTakes(), clocks);
+        long closing = Waits.closing(arcs.timedTakes(), clocks);
         if (opening <= closing && arcs.testsHold(marking)) {
-            if (!net.anytime(transition)) {
-                horizon = Math.min(horizon, net.lingers(transition) ? closing : opening);
-            }
+            horizon = Math.min(horizon, Waits.due(net, transition, opening, closing));
             lastClosing = Math.max(lastClosing, closing);
             closings[starterCount] = closing;
             firstOpening = Math.min(firstOpening, opening);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
@@ -44,7 +45,10 @@ final class ClockEffects {
     /** What is known for one layout and one shape, with the actions by their effects. */
     private record Situation(Timing timing, Int2ObjectMap<Action> actions) {}
 
-    /** A clock of a move's target. See {@link Action.Target}. */
+    /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link Action#RESET}. */
+    record Targets(long[] stops, int[] places) {}
+
+    /** One of those, whose source is a place or a level. */
     private record Clock(long stop, int source) {}
 
     ClockEffects(ClockSets sets, Layouts layouts, MarkingCodec codec, Effects effects, MemoryAccount memory) {
@@ -68,7 +72,7 @@ final class ClockEffects {
             memory.take(BYTES_PER_ACTION);
             Effect wanted = effects.get(effect);
             known = wanted.kind() == Effect.Kind.SWITCH
-                    ? ofSwitch(situation.timing(), shape, codec.nets().switchAt(wanted.switchIndex()))
+                    ? ofSwitch(situation.timing(), shape, wanted)
                     : ofStep(situation.timing(), shape, wanted);
             situation.actions().put(effect, known);
         }
@@ -145,7 +149,42 @@ final class ClockEffects {
     }
 
     /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
-    private Action ofSwitch(Timing own, Shape shape, Switch change) {
+    private Action ofSwitch(Timing own, Shape shape, Effect effect) {
+        Targets targets = targetsOf(shape, effect);
+        boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != Action.RESET);
+        Timing timing = keeps ? own : instant(own.layout);
+        beginAction(timing, Effect.Kind.SWITCH, 0);
+        for (int clock = 0; clock < targets.stops().length; clock++) {
+            int place = targets.places()[clock];
+            actions.write((int) targets.stops()[clock]);
+            actions.write(place == Action.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
+        }
+        return internAction(timing);
+    }
+
+    Targets targetsOf(Shape shape, Effect effect) {
+        List<Clock> clocks = effect.kind() == Effect.Kind.SWITCH
+                ? clocksAfterSwitch(shape, codec.nets().switchAt(effect.switchIndex()))
+                : clocksAfterStep(shape, effect);
+        return new Targets(
+                clocks.stream().mapToLong(Clock::stop).toArray(),
+                clocks.stream().mapToInt(Clock::source).toArray());
+    }
+
+    private List<Clock> clocksAfterStep(Shape shape, Effect effect) {
+        Net net = codec.nets().get(shape.configuration);
+        List<Clock> clocks = new ArrayList<>();
+        for (int place : shape.clocks) {
+            clocks.add(new Clock(net.stop(place), place));
+        }
+        for (Effect.Reset reset : List.of(effect.resets()).reversed()) {
+            int place = reset.place();
+            edit(clocks, clocksBefore(shape, place), shape.isMarked(place), reset.marked() ? net.stop(place) : 0);
+        }
+        return clocks;
+    }
+
+    private List<Clock> clocksAfterSwitch(Shape shape, Switch change) {
         Net source = codec.nets().get(change.source());
         Net target = codec.nets().get(change.target());
         Switch.KeptPlace[] kept = new Switch.KeptPlace[target.placeCount()];
@@ -158,17 +197,20 @@ final class ClockEffects {
                     : shape.isMarked(from.source());
             if (marked && target.stop(place) > 0) {
                 boolean runsOn = from != null && from.keepsClock() && source.stop(from.source()) > 0;
-                int level = runsOn ? own.layout.levels[clocksBefore(shape, from.source())] : Action.RESET;
-                clocks.add(new Clock(target.stop(place), level));
+                clocks.add(new Clock(target.stop(place), runsOn ? from.source() : Action.RESET));
             }
         }
-        Timing timing = clocks.stream().anyMatch(clock -> clock.source() != Action.RESET) ? own : instant(own.layout);
-        beginAction(timing, Effect.Kind.SWITCH, 0);
-        for (Clock clock : clocks) {
-            actions.write((int) clock.stop());
-            actions.write(clock.source());
+        return clocks;
+    }
+
+    /** Ends the clock at an index if that is asked for, and starts one there unless its stop is 0. */
+    private static void edit(List<Clock> clocks, int index, boolean ends, long stop) {
+        if (ends) {
+            clocks.remove(index);
         }
-        return internAction(timing);
+        if (stop != 0) {
+            clocks.add(index, new Clock(stop, Action.RESET));
+        }
     }
 
     private void beginAction(Timing timing, Effect.Kind kind, int windows) {
@@ -235,13 +277,7 @@ final class ClockEffects {
             clocks.add(new Clock(layout.stops[clock], layout.levels[clock]));
         }
         for (int at = actions.keyLength() - 2; at >= start; at -= 2) {
-            int clock = actions.keyWord(at) >>> 1;
-            if ((actions.keyWord(at) & 1) == 1) {
-                clocks.remove(clock);
-            }
-            if (actions.keyWord(at + 1) != 0) {
-                clocks.add(clock, new Clock(unsigned(actions, at + 1), Action.RESET));
-            }
+            edit(clocks, actions.keyWord(at) >>> 1, (actions.keyWord(at) & 1) == 1, unsigned(actions, at + 1));
         }
         return clocks;
     }

@@ -19,6 +19,7 @@ public final class LabelledSets {
     private final ClockSets sets;
     private final Layouts layouts;
     private final ClockEffects actions;
+    private final ManyClocks manyClocks;
     private final Memo memo;
     private final int[] buckets = new int[Prefetch.AT_ONCE];
 
@@ -26,6 +27,7 @@ public final class LabelledSets {
         sets = new ClockSets(memory);
         layouts = new Layouts(sets, memory);
         actions = new ClockEffects(sets, layouts, codec, effects, memory);
+        manyClocks = new ManyClocks(this, effects, actions, codec.nets());
         memo = new Memo(memory);
     }
 
@@ -113,6 +115,7 @@ public final class LabelledSets {
             memo.update(keep);
         });
         memo.afterCollection();
+        manyClocks.forgetSets();
         return true;
     }
 
@@ -169,16 +172,21 @@ public final class LabelledSets {
         }
         int bucket = memo.bucketOf(set, shape.id, STUCK);
         int known = memo.get(bucket, set, shape.id, STUCK);
-        return known != Memo.UNKNOWN
-                ? known
-                : remember(bucket, set, shape, STUCK, timing(set, shape).countStuck(sets.unlabel(set)));
+        if (known != Memo.UNKNOWN) {
+            return known;
+        }
+        FewStates few = manyClocks.statesOf(set, shape);
+        long stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets.unlabel(set));
+        return remember(bucket, set, shape, STUCK, stuck);
     }
 
     /** Counts the states of a set in which time passes and nothing ever falls due. */
     long countAtRest(int set, Shape shape) {
-        return !shape.mayRest || set == EMPTY
-                ? 0
-                : shape.hasAnytime ? timing(set, shape).countAtRest(sets.unlabel(set)) : countStuck(set, shape);
+        if (!shape.mayRest || set == EMPTY || !shape.hasAnytime) {
+            return countStuck(set, shape);
+        }
+        FewStates few = manyClocks.statesOf(set, shape);
+        return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets.unlabel(set));
     }
 
     private Timing timing(int set, Shape shape) {
@@ -217,6 +225,10 @@ public final class LabelledSets {
 
     private int computeImage(StateSets from, int source, int effect) {
         int set = from.sets[source];
+        int ofFew = manyClocks.image(set, from.shapes[source], effect);
+        if (ofFew != ManyClocks.DECLINED) {
+            return ofFew;
+        }
         Action action = actions.action(sets.labelOf(set), from.shapes[source], effect);
         if (action.guard == null) {
             return EMPTY;
@@ -240,7 +252,10 @@ public final class LabelledSets {
         if (known != Memo.UNKNOWN) {
             return known;
         }
-        long edges = actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
+        long edges = manyClocks.edges(set, shape, effect);
+        if (edges == ManyClocks.DECLINED) {
+            edges = actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
+        }
         return remember(bucket, set, shape, effect | Memo.NUMBER, edges);
     }
 

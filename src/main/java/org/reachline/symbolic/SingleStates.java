@@ -2,6 +2,7 @@ package org.reachline.symbolic;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.clocks.ClockSets;
@@ -12,6 +13,8 @@ import org.reachline.clocks.Members;
  * clocks, in their order. One thread uses it at a time.
  */
 public final class SingleStates {
+    private static final int NO_LEADER = -1;
+
     private final LabelledSets sets;
     private final ClockSets diagrams;
     private final Members members;
@@ -47,40 +50,50 @@ public final class SingleStates {
         IntArrayList leaderOfLevel = new IntArrayList();
         for (int clock = 0; clock < stops.length; clock++) {
             int leader = leaders[clock];
-            if (leader >= 0 && levelOfLeader[leader] == Layout.ZERO) {
+            if (leader != NO_LEADER && levelOfLeader[leader] == Layout.ZERO) {
                 leaderOfLevel.add(leader);
                 levelOfLeader[leader] = leaderOfLevel.size();
             }
-            levels[clock] = leader < 0 ? Layout.ZERO : levelOfLeader[leader];
+            levels[clock] = leader == NO_LEADER ? Layout.ZERO : levelOfLeader[leader];
         }
         int[] columns = leaderOfLevel.toIntArray();
         int set = members.setOf((state, level) -> states.value(state, columns[level]), count, columns.length);
         return diagrams.label(set, sets.layouts().of(stops, levels).id);
     }
 
-    /** Returns for each clock one that it equals until it stops, and that stops no sooner, or -1 if it is always 0. */
+    /** Returns for each clock one that it equals until it stops, and that stops no sooner, unless it is always 0. */
     private static int[] findLeaders(long[] stops, Members.Table states, int count) {
         int[] byStop = IntStream.range(0, stops.length).toArray();
         IntArrays.stableSort(byStop, (one, other) -> Long.compare(stops[other], stops[one]));
         int[] leaders = new int[stops.length];
-        IntArrayList candidates = IntArrayList.of(-1);
+        IntArrayList candidates = new IntArrayList();
+        Long2IntOpenHashMap byValues = new Long2IntOpenHashMap(new long[] {0}, new int[] {NO_LEADER});
         for (int clock : byStop) {
-            int index = 0;
-            while (index < candidates.size()
-                    && !follows(clock, candidates.getInt(index), stops[clock], states, count)) {
-                index++;
+            long hash = 0;
+            boolean stopped = false;
+            for (int state = 0; state < count; state++) {
+                long value = states.value(state, clock);
+                hash = hash * 0x9E3779B97F4A7C15L + value;
+                stopped |= value == stops[clock];
             }
-            if (index == candidates.size()) {
+            int leader = byValues.getOrDefault(hash, clock);
+            leader = leader != clock && follows(clock, leader, stops[clock], states, count) ? leader : clock;
+            for (int index = 0; stopped && leader == clock && index < candidates.size(); index++) {
+                int candidate = candidates.getInt(index);
+                leader = follows(clock, candidate, stops[clock], states, count) ? candidate : clock;
+            }
+            if (leader == clock) {
                 candidates.add(clock);
+                byValues.put(hash, clock);
             }
-            leaders[clock] = candidates.getInt(index);
+            leaders[clock] = leader;
         }
         return leaders;
     }
 
     private static boolean follows(int clock, int leader, long stop, Members.Table states, int count) {
         for (int state = 0; state < count; state++) {
-            if (states.value(state, clock) != (leader < 0 ? 0 : Math.min(states.value(state, leader), stop))) {
+            if (states.value(state, clock) != (leader == NO_LEADER ? 0 : Math.min(states.value(state, leader), stop))) {
                 return false;
             }
         }

@@ -79,8 +79,8 @@ final class Timing {
         if (starters != null) {
             starters.stream().distinct().forEach(this::add);
         }
-        mayStick = starters != null && feasible.stream().allMatch(Timing::closes);
-        mayRest = starters != null && fallingDue.stream().allMatch(Timing::closes);
+        mayStick = starters != null && feasible.stream().allMatch(Box::closes);
+        mayRest = starters != null && fallingDue.stream().allMatch(Box::closes);
         stops = new long[positions];
         Arrays.setAll(stops, position -> layout.levelStops[levelAt[position]]);
         List<Box> active = new ArrayList<>(feasible);
@@ -108,10 +108,6 @@ final class Timing {
                 due.add(box.meet(position, new Interval(deadline, deadline)));
             }
         }
-    }
-
-    private static boolean closes(Box box) {
-        return box.sides().stream().anyMatch(side -> side.high() != INFINITY);
     }
 
     Box everything() {

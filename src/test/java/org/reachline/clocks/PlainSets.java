@@ -60,7 +60,15 @@ final class PlainSets {
     Box box() {
         List<Interval> sides = new ArrayList<>(Box.all(levels).sides());
         random.ints(2, 0, levels).forEach(level -> sides.set(level, interval(level)));
-        return new Box(sides).constraintsFrom(0) > 0 ? new Box(sides) : box();
+        return boxOf(sides).constraintsFrom(0) > 0 ? boxOf(sides) : box();
+    }
+
+    private static Box boxOf(List<Interval> sides) {
+        Box box = Box.all(sides.size());
+        for (int level = 0; level < sides.size(); level++) {
+            box = box.meet(level, sides.get(level));
+        }
+        return box;
     }
 
     List<Box> boxes() {
@@ -110,7 +118,7 @@ final class PlainSets {
 
     boolean has(int set, List<Long> vector) {
         Box point =
-                new Box(vector.stream().map(value -> new Interval(value, value)).toList());
+                boxOf(vector.stream().map(value -> new Interval(value, value)).toList());
         return sets.restrict(set, point) != Sets.EMPTY;
     }
 

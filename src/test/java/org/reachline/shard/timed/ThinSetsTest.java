@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,10 +15,15 @@ import org.reachline.graph.Tally;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
 import org.reachline.task.Task;
+import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
 
 /** Models whose sets gain few states at a time. Each would take minutes, or more memory than it gets, as plain sets. */
 class ThinSetsTest {
@@ -70,10 +77,71 @@ class ThinSetsTest {
                           transition both : x[0, 0] + y[1, inf] -> }""")).isEqualTo(new Answer(6, 7, List.of()));
     }
 
-    private static Answer answer(String text) {
+    @Test
+    void aThousandTimersRunOutOneAfterAnother() {
+        assertThat(answer("module T(a) { place p = 1, q transition t : p[a, inf] -> q }" + numbered(1000)))
+                .isEqualTo(new Answer(1001, 1000, List.of(Goal.Kind.DEADLOCK)));
+    }
+
+    @Test
+    void hundredsOfTimersRunOutOfPhase() {
+        assertThat(answer("""
+                        module T(a) { place s = 1, p transition g : s[a, inf] -> p transition t : p[301, inf] -> p }
+                        """ + numbered(300))).isEqualTo(new Answer(600, 600, List.of()));
+    }
+
+    @Test
+    void theWholeLanguageIsCountedRightBesideManyClocks() {
+        String idle = IntStream.range(0, 60)
+                .mapToObj(index -> "place p%1$d = 1 transition t%1$d : none + p%1$d[%2$d, inf] ->\n"
+                        .formatted(index, 1 + index % 2))
+                .collect(Collectors.joining("", "module Idle { place none\n", "}\n"));
+        for (int seed = 0; seed < 150; seed++) {
+            String text = DenseModels.sampleOfWholeLanguage(seed)
+                    .text()
+                    .replaceAll("configuration \\w+ \\{", "$0 instance idle : Idle\n");
+            Task task = taskOf(idle + text);
+            PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT)
+                    .ifPresent(expected -> assertAgree(answer(task), expected, text));
+        }
+    }
+
+    private static void assertAgree(Answer answer, Outcome expected, String text) {
+        assertThat(answer.states())
+                .as(text)
+                .isEqualTo(expected.shares().stream()
+                        .mapToLong(share -> share.states().longValue())
+                        .sum());
+        assertThat(answer.edges())
+                .as(text)
+                .isEqualTo(expected.shares().stream()
+                        .mapToLong(share -> share.edges().longValue())
+                        .sum());
+        assertThat(Set.copyOf(answer.goals()))
+                .as(text)
+                .isEqualTo(expected.witnesses().stream()
+                        .map(witness -> witness.goal().kind())
+                        .collect(Collectors.toSet()));
+    }
+
+    private static String numbered(int instances) {
+        return IntStream.rangeClosed(1, instances)
+                .mapToObj(index -> "instance i%1$d : T(%1$d)\n".formatted(index))
+                .collect(Collectors.joining("", " configuration C { ", "}"));
+    }
+
+    private static Task taskOf(String text) {
         Task whole = Task.of(Models.parse(text));
-        ClockSetSpace space = new ClockSetSpace(new Task(whole.model(), whole.entries(), true));
-        try (Shards shards = space.newShards(new byte[0], new MemoryPool(96 << 20), 1)) {
+        return new Task(whole.model(), whole.entries(), true);
+    }
+
+    private static Answer answer(String text) {
+        return answer(taskOf(text));
+    }
+
+    private static Answer answer(Task task) {
+        ClockSetSpace space = new ClockSetSpace(task);
+        try (Shards shards = space.newShards(new byte[MarkingCodec.WIDEST], new MemoryPool(96 << 20), 1)) {
             return search(shards);
         }
     }

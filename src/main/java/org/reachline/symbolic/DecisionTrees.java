@@ -1,122 +1,129 @@
 package org.reachline.symbolic;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.reachline.symbolic.marking.Field;
 import org.reachline.task.MemoryAccount;
 
 /**
  * Remembers results that depend on a few fields of a packed marking, in trees that ask for the fields in the order in
- * which they were read. A result is a <i>leaf</i>: a string of ints in {@link #cells}. One thread uses it at a time.
+ * which they were read. A result is a <i>leaf</i>: some bits of a shape's key, and a list of {@link Steps}. One thread uses
+ * it at a time.
  *
- * <p>A tree is named by the cell that refers to its top. Such a cell holds {@link #UNKNOWN}, a node's index, or the
- * complement of a leaf's. A node takes a value from the marking, subtracts a base, clamps that, and goes to that child.
+ * <p>A node is a question and then a <i>branch</i> for each answer. A branch is a leaf itself, or refers to a node. Its
+ * high half has the leaf's bits, and its low half two flags under the index of the first step or of the node. A tree is
+ * named by its first node, which asks nothing.
  */
 final class DecisionTrees {
+    /** The branch, and the node, of what has not been learnt. */
     static final int UNKNOWN = 0;
 
-    private static final int WORD = 0;
-    private static final int SHIFT = 1;
-    private static final int MASK = 2;
-    private static final int BASE = 3;
-    private static final int LAST_CHILD = 4;
-    private static final int CHILDREN = 5;
+    static final int HAS_STEPS = 1;
+    static final int IS_LEAF = 2;
+    static final int FLAG_BITS = 2;
+
+    /** The field's mask in the high half, and its first bit within the marking in the low half. */
+    static final int FIELD = 0;
+
+    /** The answer is the field's value plus the high half, shifted right by the low half. */
+    static final int COMPARISON = 1;
+
+    static final int BRANCHES = 2;
+
+    private static final int FIRST_CELLS = 1 << 9;
 
     private final MemoryAccount memory;
-    private final int[] walking = new int[StateSets.CAPACITY];
-    int[] cells;
+    long[] cells;
     private int used = 1;
 
-    /** One question: the whole of a field, or for a counter whether it holds at least some tokens. */
+    /** One question: the whole of a field if {@code tokens} is 0, or else whether a counter holds at least so many. */
     record Question(Field field, int tokens) {}
 
     DecisionTrees(MemoryAccount memory) {
         this.memory = memory;
-        cells = memory.newInts(1 << 10);
+        cells = memory.newLongs(FIRST_CELLS);
+    }
+
+    static long leaf(int bits, int firstStep) {
+        return (long) bits << Integer.SIZE
+                | firstStep << FLAG_BITS
+                | IS_LEAF
+                | (firstStep == Steps.NONE ? 0 : HAS_STEPS);
+    }
+
+    /** Returns a branch's node, or its first step. */
+    static int indexOf(long branch) {
+        return (int) branch >>> FLAG_BITS;
+    }
+
+    /** Returns the index of a marking's word that a node reads. */
+    static int wordOf(long field) {
+        return (int) field >>> 5;
+    }
+
+    /** Returns which of a node's branches to take. */
+    static int answer(long field, long comparison, int word) {
+        int value = word >>> (int) field & (int) (field >>> Integer.SIZE);
+        return value + (int) (comparison >>> Integer.SIZE) >>> (int) comparison;
     }
 
     long bytes() {
-        return (long) used * Integer.BYTES;
+        return (long) used * Long.BYTES;
     }
 
     /** Forgets all trees. */
     void clear() {
         memory.free(cells);
-        cells = memory.newInts(1 << 10);
+        cells = memory.newLongs(FIRST_CELLS);
         used = 1;
     }
 
     int newTree() {
-        return allocate(1);
+        return allocate(BRANCHES + 1);
     }
 
-    /** Returns the complement of the leaf for the marking whose words begin at {@code at}, or {@link #UNKNOWN}. */
-    int find(int tree, int[] markings, int at) {
-        int node = cells[tree];
-        while (node > 0) {
-            node = cells[childOf(cells, node, markings, at)];
-        }
-        return node;
+    /** Returns the first node of a tree that asks anything, if it has one. */
+    int topOf(int tree) {
+        long branch = cells[tree + BRANCHES];
+        return branch == UNKNOWN || (branch & IS_LEAF) != 0 ? tree : indexOf(branch);
     }
 
-    /** Does the same for many markings a level at a time, so that no branch depends on a marking. */
-    void find(int tree, int[] markings, int[] starts, int count, int[] results) {
-        int[] nodes = cells;
-        int top = nodes[tree];
-        int left = 0;
-        for (int index = 0; index < count; index++) {
-            int next = top > 0 ? nodes[childOf(nodes, top, markings, starts[index])] : top;
-            results[index] = next;
-            walking[left] = index;
-            left += -next >>> 31;
+    /** Returns the leaf for the marking whose words begin at {@code at}, or {@link #UNKNOWN}. */
+    long find(int tree, int[] markings, int at) {
+        long branch = cells[tree + BRANCHES];
+        while (branch != UNKNOWN && (branch & IS_LEAF) == 0) {
+            branch = cells[branchOf(indexOf(branch), markings, at)];
         }
-        while (left > 0) {
-            int level = left;
-            left = 0;
-            for (int position = 0; position < level; position++) {
-                int index = walking[position];
-                int next = nodes[childOf(nodes, results[index], markings, starts[index])];
-                results[index] = next;
-                walking[left] = index;
-                left += -next >>> 31;
-            }
-        }
+        return branch;
     }
 
-    /** Adds the leaf for a marking that has none, of which some questions were asked, and returns its complement. */
-    int add(int tree, int[] markings, int at, Iterable<Question> questions, IntArrayList leaf) {
-        int cell = tree;
+    /** Adds the leaf for a marking that has none, of which some questions were asked. */
+    void add(int tree, int[] markings, int at, Iterable<Question> questions, long leaf) {
+        int cell = tree + BRANCHES;
         for (Question question : questions) {
             if (cells[cell] == UNKNOWN) {
                 int node = newNode(question);
-                cells[cell] = node;
+                cells[cell] = (long) node << FLAG_BITS;
             }
-            cell = childOf(cells, cells[cell], markings, at);
+            cell = branchOf(indexOf(cells[cell]), markings, at);
         }
-        int start = allocate(leaf.size());
-        leaf.getElements(0, cells, start, leaf.size());
-        cells[cell] = ~start;
-        return ~start;
+        cells[cell] = leaf;
     }
 
-    private static int childOf(int[] nodes, int node, int[] markings, int at) {
-        int value = markings[at + nodes[node + WORD]] >>> nodes[node + SHIFT] & nodes[node + MASK];
-        return node + CHILDREN + Math.min(Math.max(value - nodes[node + BASE], 0), nodes[node + LAST_CHILD]);
+    private int branchOf(int node, int[] markings, int at) {
+        long field = cells[node + FIELD];
+        return node + BRANCHES + answer(field, cells[node + COMPARISON], markings[at + wordOf(field)]);
     }
 
     private int newNode(Question question) {
         Field field = question.field();
-        int lastChild = field.isCounter() ? 1 : field.mask;
-        int node = allocate(CHILDREN + lastChild + 1);
-        cells[node + WORD] = field.word;
-        cells[node + SHIFT] = field.shift;
-        cells[node + MASK] = field.mask;
-        cells[node + BASE] = field.isCounter() ? question.tokens() - 1 : 0;
-        cells[node + LAST_CHILD] = lastChild;
+        int node = allocate(BRANCHES + (question.tokens() == 0 ? field.mask + 1 : 2));
+        cells[node + FIELD] = (long) field.mask << Integer.SIZE | field.word * Integer.SIZE + field.shift;
+        if (question.tokens() > 0) {
+            cells[node + COMPARISON] = (long) -question.tokens() << Integer.SIZE | Integer.SIZE - 1;
+        }
         return node;
     }
 
-    /** Sets cells aside, which count towards the {@link #bytes}, and returns the first. */
-    int allocate(int length) {
+    private int allocate(int length) {
         if (length > cells.length - used) {
             cells = memory.resize(cells, 2L * used + length);
         }

@@ -10,25 +10,35 @@ import org.reachline.task.MemoryAccount;
 
 /**
  * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link Layout}. Markings share
- * interned sets, and a {@link Memo} answers most questions about those. One thread uses it at a time.
+ * interned sets, and memos answer most questions about those. One thread uses it at a time.
  */
 public final class LabelledSets {
-    /** The topic of the memo for how many states of a set are stuck, which no effect has. */
-    private static final int STUCK = Memo.NUMBER;
+    /** A memo may take this much however few the markings are. It suffices for the counts of one group of shards. */
+    private static final long SMALL_MEMO_BYTES = 2 << 20;
 
+    private static final long IMAGE_BYTES_PER_ROOT = 16;
+    private static final long PAIR_BYTES_PER_ROOT = 4;
+
+    final ClockEffects actions;
+    final ManyClocks manyClocks;
+    final ShapeMemo images;
+    final ShapeMemo counts;
+    final MemoPolicy policy = new MemoPolicy();
+    private final PairMemo pairs;
     private final ClockSets sets;
     private final Layouts layouts;
-    private final ClockEffects actions;
-    private final ManyClocks manyClocks;
-    private final Memo memo;
-    private final int[] buckets = new int[Prefetch.AT_ONCE];
+    private final MemoryAccount memory;
+    private final long[] keys = new long[Prefetch.AT_ONCE];
 
     LabelledSets(MarkingCodec codec, Effects effects, MemoryAccount memory) {
+        this.memory = memory;
         sets = new ClockSets(memory);
         layouts = new Layouts(sets, memory);
         actions = new ClockEffects(sets, layouts, codec, effects, memory);
         manyClocks = new ManyClocks(this, effects, actions, codec.nets());
-        memo = new Memo(memory);
+        images = new ShapeMemo(memory);
+        counts = new ShapeMemo(memory);
+        pairs = new PairMemo(memory);
     }
 
     public ClockSets diagrams() {
@@ -47,13 +57,13 @@ public final class LabelledSets {
         if (!ClockSets.isInterned(other)) {
             return computeUnion(one, other);
         }
-        int bucket = memo.bucketOf(one, other, Memo.UNION);
-        int union = memo.get(bucket, one, other, Memo.UNION);
-        if (union == Memo.UNKNOWN) {
+        long key = keyOfUnion(one, other);
+        long union = pairs.get(key);
+        if (union == PairMemo.UNKNOWN) {
             union = computeUnion(one, other);
-            memo.put(bucket, one, other, Memo.UNION, union);
+            pairs.put(key, union);
         }
-        return union;
+        return (int) union;
     }
 
     private int computeUnion(int one, int other) {
@@ -66,23 +76,17 @@ public final class LabelledSets {
         if (known == EMPTY || known == offered) {
             return ClockSets.pair(offered, known == EMPTY ? offered : EMPTY);
         }
-        if (!memo.pays()) {
+        if (!policy.remembers()) {
             return computeAddition(known, offered);
         }
-        int bucket = memo.bucketOf(known, offered, Memo.UNION);
-        int fresh = memo.get(bucket, known, offered, Memo.NEW_PART);
-        int union =
-                fresh == EMPTY ? known : fresh == Memo.UNKNOWN ? fresh : memo.get(bucket, known, offered, Memo.UNION);
-        if (union == Memo.UNKNOWN) {
-            long added = computeAddition(known, offered);
-            fresh = sets.intern(ClockSets.newOf(added));
-            union = ClockSets.unionOf(added);
-            memo.put(bucket, known, offered, Memo.NEW_PART, fresh);
-            if (fresh != EMPTY) {
-                memo.put(bucket, known, offered, Memo.UNION, union);
-            }
+        long key = keyOfAddition(known, offered);
+        long added = pairs.get(key);
+        if (added == PairMemo.UNKNOWN) {
+            added = computeAddition(known, offered);
+            added = ClockSets.pair(ClockSets.unionOf(added), sets.intern(ClockSets.newOf(added)));
+            pairs.put(key, added);
         }
-        return ClockSets.pair(union, fresh);
+        return added;
     }
 
     private long computeAddition(int known, int offered) {
@@ -92,31 +96,61 @@ public final class LabelledSets {
         return ClockSets.pair(fresh == EMPTY ? known : sets.intern(ClockSets.unionOf(added)), fresh);
     }
 
-    /** Fetches what {@link #union} or {@link #addNew} will read for some pairs. See {@link Prefetch}. */
-    public void prefetchPairs(int[] ones, int[] others, int count) {
+    /** Fetches what {@link #union} will read for some pairs. See {@link Prefetch}. */
+    public void prefetchUnions(int[] ones, int[] others, int count) {
+        for (int index = 0; index < count; index++) {
+            keys[index] = keyOfUnion(ones[index], others[index]);
+        }
+        pairs.prefetch(keys, count);
+    }
+
+    /** Does the same for {@link #addNew}. */
+    public void prefetchAdditions(int[] known, int[] offered, int count) {
         int wanted = 0;
         for (int index = 0; index < count; index++) {
-            buckets[wanted] = memo.bucketOf(ones[index], others[index], Memo.UNION);
-            wanted += -ones[index] >>> 31;
+            keys[wanted] = keyOfAddition(known[index], offered[index]);
+            wanted += -known[index] >>> 31;
         }
-        memo.prefetch(buckets, 0, wanted);
+        pairs.prefetch(keys, wanted);
+    }
+
+    private static long keyOfUnion(int one, int other) {
+        return ~keyOfAddition(Math.min(one, other), Math.max(one, other));
+    }
+
+    private static long keyOfAddition(int known, int offered) {
+        return (long) known << Integer.SIZE | offered;
     }
 
     /** Frees garbage if there is enough, and tells whether interned sets have moved. There are about so many roots. */
     public boolean collectIfDue(long rootCount, ClockSets.Roots roots) {
         sets.tidy();
-        memo.adapt(Math.min(4 * rootCount, sets.internedWords() / 2));
+        images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * rootCount));
+        pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * rootCount));
+        counts.adapt(SMALL_MEMO_BYTES);
         if (!sets.wantsCollection(rootCount)) {
             return false;
         }
-        memo.beforeCollection();
+        collect(roots);
+        return true;
+    }
+
+    private void collect(ClockSets.Roots roots) {
+        if (memory.roomBytes() < memory.heldBytes() / 8) {
+            images.shrink();
+            counts.shrink();
+            pairs.shrink();
+        }
+        pairs.clear();
+        images.beforeCollection(policy.remembers());
+        counts.beforeCollection(false);
         sets.collect(keep -> {
             roots.update(keep);
-            memo.update(keep);
+            images.update(keep);
         });
-        memo.afterCollection();
+        images.afterCollection();
+        counts.afterCollection();
         manyClocks.forgetSets();
-        return true;
     }
 
     /** Returns the set in which all of some clocks are 0. */
@@ -126,144 +160,6 @@ public final class LabelledSets {
 
     Layout layoutOf(int set) {
         return layouts.get(sets.labelOf(set));
-    }
-
-    /** Finds the images of some moves, and drops those that have none. */
-    void findImages(StateSets from, Moves moves) {
-        int kept = 0;
-        for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
-            int end = findBuckets(from, moves, start, 0);
-            for (int move = start; move < end; move++) {
-                int source = moves.sources[move];
-                moves.images[move] = isIdentity(from, moves, move)
-                        ? from.sets[source]
-                        : image(from, source, moves.effects[move], moves.memoSlots[move]);
-                if (moves.images[move] != EMPTY) {
-                    moves.move(move, kept++);
-                }
-            }
-        }
-        moves.size = kept;
-    }
-
-    /** Counts the edges of some moves. The sets are interned. */
-    void countEdges(StateSets from, Moves moves, SetGraph.EdgeCounts counts) {
-        for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
-            int end = findBuckets(from, moves, start, Memo.NUMBER);
-            for (int move = start; move < end; move++) {
-                int source = moves.sources[move];
-                long edges = isIdentity(from, moves, move)
-                        ? sets.size(from.sets[source])
-                        : edges(from.sets[source], from.shapes[source], moves.effects[move], moves.memoSlots[move]);
-                counts.add(from.shapes[source].configuration, moves.steps[move], edges);
-            }
-        }
-    }
-
-    /** Whether a source passes a moment in the guard of an effect that is a test. */
-    boolean passes(StateSets from, int source, int test) {
-        return image(from, source, test, memo.bucketOf(from.sets[source], from.shapes[source].id, test)) != EMPTY;
-    }
-
-    /** Counts the states of a set from which no wait leads to a step. Where no time passes, there are none. */
-    long countStuck(int set, Shape shape) {
-        if (!shape.mayRest || set == EMPTY) {
-            return 0;
-        }
-        int bucket = memo.bucketOf(set, shape.id, STUCK);
-        int known = memo.get(bucket, set, shape.id, STUCK);
-        if (known != Memo.UNKNOWN) {
-            return known;
-        }
-        FewStates few = manyClocks.statesOf(set, shape);
-        long stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets.unlabel(set));
-        return remember(bucket, set, shape, STUCK, stuck);
-    }
-
-    /** Counts the states of a set in which time passes and nothing ever falls due. */
-    long countAtRest(int set, Shape shape) {
-        if (!shape.mayRest || set == EMPTY || !shape.hasAnytime) {
-            return countStuck(set, shape);
-        }
-        FewStates few = manyClocks.statesOf(set, shape);
-        return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets.unlabel(set));
-    }
-
-    private Timing timing(int set, Shape shape) {
-        return actions.timing(sets.labelOf(set), shape);
-    }
-
-    private static boolean isIdentity(StateSets from, Moves moves, int move) {
-        return moves.effects[move] == Effects.UNTIMED && from.shapes[moves.sources[move]].instant;
-    }
-
-    /** Finds and fetches the buckets of the moves from one on, and returns where it stopped. */
-    private int findBuckets(StateSets from, Moves moves, int start, int topicFlag) {
-        int end = Math.min(moves.size, start + Prefetch.AT_ONCE);
-        for (int move = start; move < end; move++) {
-            int source = moves.sources[move];
-            moves.memoSlots[move] = isIdentity(from, moves, move)
-                    ? 0
-                    : memo.bucketOf(from.sets[source], from.shapes[source].id, moves.effects[move] | topicFlag);
-        }
-        memo.prefetch(moves.memoSlots, start, end);
-        return end;
-    }
-
-    private int image(StateSets from, int source, int effect, int bucket) {
-        int set = from.sets[source];
-        if (!ClockSets.isInterned(set) || !memo.pays()) {
-            return computeImage(from, source, effect);
-        }
-        int image = memo.get(bucket, set, from.shapes[source].id, effect);
-        if (image == Memo.UNKNOWN) {
-            image = sets.intern(computeImage(from, source, effect));
-            memo.put(bucket, set, from.shapes[source].id, effect, image);
-        }
-        return image;
-    }
-
-    private int computeImage(StateSets from, int source, int effect) {
-        int set = from.sets[source];
-        int ofFew = manyClocks.image(set, from.shapes[source], effect);
-        if (ofFew != ManyClocks.DECLINED) {
-            return ofFew;
-        }
-        Action action = actions.action(sets.labelOf(set), from.shapes[source], effect);
-        if (action.guard == null) {
-            return EMPTY;
-        }
-        if (action.waits && from.moments[source] == EMPTY) {
-            from.moments[source] = action.timing.moments(sets.unlabel(set));
-        }
-        return apply(action, action.waits ? from.moments[source] : sets.unlabel(set));
-    }
-
-    private int apply(Action action, int moments) {
-        if (action.tests) {
-            return sets.meets(moments, action.restriction) ? UNIT : EMPTY;
-        }
-        int image = sets.project(moments, action.projection);
-        return image == EMPTY ? EMPTY : convert(image, action.normalisation);
-    }
-
-    private long edges(int set, Shape shape, int effect, int bucket) {
-        int known = memo.get(bucket, set, shape.id, effect | Memo.NUMBER);
-        if (known != Memo.UNKNOWN) {
-            return known;
-        }
-        long edges = manyClocks.edges(set, shape, effect);
-        if (edges == ManyClocks.DECLINED) {
-            edges = actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
-        }
-        return remember(bucket, set, shape, effect | Memo.NUMBER, edges);
-    }
-
-    private long remember(int bucket, int set, Shape shape, int topic, long number) {
-        if (number <= Integer.MAX_VALUE && ClockSets.isInterned(set)) {
-            memo.put(bucket, set, shape.id, topic, (int) number);
-        }
-        return number;
     }
 
     /** Returns a set in the coarsest layout that can hold another set of its marking too. */
@@ -277,7 +173,7 @@ public final class LabelledSets {
         return conversion.joined() == own ? set : convert(sets.unlabel(set), conversion);
     }
 
-    private int convert(int unlabelled, Layouts.Conversion conversion) {
+    int convert(int unlabelled, Layouts.Conversion conversion) {
         return sets.label(layouts.convert(unlabelled, conversion), conversion.joined());
     }
 }

@@ -1,103 +1,125 @@
 package org.reachline.symbolic;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.reachline.symbolic.marking.Words;
 import org.reachline.task.MemoryAccount;
 
-/** The steps and switches of some {@link StateSets}, by their indexes. One thread uses it at a time. */
+/**
+ * The steps and switches of some {@link StateSets}, by their indexes. Many have no image, so their targets are written only
+ * once the images are known. One thread uses it at a time.
+ */
 public final class Moves {
     /** Stands for the number of a step in a switch. */
     public static final int SWITCH = 0;
 
-    private static final int FIELDS = 6;
+    private static final int FIELDS = 5;
 
     public int size;
-
-    /** The words of each target marking in turn. */
-    public int[] targets = {};
 
     /** The index of each one's source. */
     public int[] sources = {};
 
-    /** The number of each one's step. See {@link SetGraph#transitionsOf}. */
-    public int[] steps = {};
+    /** The sets that they lead to. */
+    public int[] images = {};
+
+    /** The words of each target marking in turn. */
+    public int[] targets = {};
 
     /** Those of the targets. See {@link org.reachline.symbolic.marking.MarkingCodec#clockHash}. */
     public int[] clockHashes = {};
 
-    /** The sets that they lead to, once those have been found. */
-    public int[] images = {};
-
     int[] effects = {};
-    int[] memoSlots = {};
+
+    /** For each, its step among the {@link #stepCells}, or the complement of its switch's index. */
+    int[] changes = {};
+
+    int[] stepCells = {};
+    private final @Nullable SwitchTable[] switches;
     private final int words;
     private final MemoryAccount memory;
 
-    Moves(int words, MemoryAccount memory) {
+    /** A switch has its table by the time that it is a move. */
+    Moves(int words, @Nullable SwitchTable[] switches, MemoryAccount memory) {
         this.words = words;
+        this.switches = switches;
         this.memory = memory;
     }
 
-    /** Adds a move whose target's words are yet to be written, and returns where they begin. */
-    int add(int source, int effect, int step, int clockHash) {
-        if (size == sources.length) {
-            grow();
-        }
-        sources[size] = source;
-        effects[size] = effect;
-        steps[size] = step;
-        clockHashes[size] = clockHash;
-        return size++ * words;
+    /** Returns the number of a move's step. See {@link SetGraph#transitionsOf}. */
+    public int step(int move) {
+        return changes[move] < 0 ? SWITCH : stepCells[changes[move] + Steps.NUMBER];
     }
 
-    /**
-     * Adds the step that is written at {@code at}, and returns where the next one begins. A step is its effect, its number,
-     * the change of the clock hash, how many fields it changes, and for each of those its word and what is added to that.
-     */
-    int addStep(StateSets from, int source, int[] cells, int at) {
-        int target = add(source, cells[at], cells[at + 1], from.shapes[source].clockHash + cells[at + 2]);
-        for (int word = 0; word < words; word++) {
-            targets[target + word] = from.markings[source * words + word];
-        }
-        int end = at + 4 + 2 * cells[at + 3];
-        for (int change = at + 4; change < end; change += 2) {
-            targets[target + cells[change]] += cells[change + 1];
-        }
-        return end;
+    void add(int source, int effect, int change) {
+        makeRoom(1);
+        set(size++, source, effect, change);
     }
 
-    /** Drops those that lead to another marking than this one. */
-    public void retainTarget(int[] marking) {
+    void set(int move, int source, int effect, int change) {
+        sources[move] = source;
+        effects[move] = effect;
+        changes[move] = change;
+    }
+
+    void writeTargets(StateSets from) {
+        int[] cells = stepCells;
+        int[] markings = from.markings;
+        for (int move = 0; move < size; move++) {
+            int step = changes[move];
+            int source = sources[move];
+            if (step < 0) {
+                clockHashes[move] = writeSwitched(~step, markings, source * words, move * words);
+                continue;
+            }
+            clockHashes[move] = from.clockHash(source) + cells[step + Steps.CLOCK_HASH_CHANGE];
+            targets[move * words] = markings[source * words] + cells[step + Steps.FIRST_CHANGES];
+            targets[move * words + 1] = markings[source * words + 1] + cells[step + Steps.FIRST_CHANGES + 1];
+            if (words > Words.FEWEST) {
+                writeRest(step, markings, source * words, move * words);
+            }
+        }
+    }
+
+    private void writeRest(int step, int[] markings, int at, int target) {
+        System.arraycopy(markings, at + Words.FEWEST, targets, target + Words.FEWEST, words - Words.FEWEST);
+        for (int change = step + Steps.END + 1; change < stepCells[step + Steps.END]; change += 2) {
+            targets[target + stepCells[change]] += stepCells[change + 1];
+        }
+    }
+
+    private int writeSwitched(int index, int[] markings, int at, int target) {
+        return requireNonNull(switches[index]).writeTarget(markings, at, targets, target);
+    }
+
+    /** Drops those that lead to another marking than this one. Their images are yet to be found. */
+    public void retainTarget(StateSets from, int[] marking) {
+        writeTargets(from);
         int kept = 0;
         for (int move = 0; move < size; move++) {
             if (Arrays.equals(targets, move * words, (move + 1) * words, marking, 0, words)) {
-                move(move, kept++);
+                set(kept++, sources[move], effects[move], changes[move]);
             }
         }
         size = kept;
     }
 
-    /** Moves one to a lower index. */
-    void move(int from, int to) {
-        sources[to] = sources[from];
-        effects[to] = effects[from];
-        steps[to] = steps[from];
-        clockHashes[to] = clockHashes[from];
-        images[to] = images[from];
-        for (int word = 0; word < words; word++) {
-            targets[to * words + word] = targets[from * words + word];
+    void makeRoom(int more) {
+        if (more > sources.length - size) {
+            grow(Math.max(size + more, 2 * sources.length));
         }
     }
 
-    private void grow() {
-        int capacity = Math.max(4, 2 * size);
-        memory.take((long) (capacity - size) * FIELDS * Integer.BYTES);
+    private void grow(int capacity) {
+        memory.take((long) (capacity - sources.length) * FIELDS * Integer.BYTES);
         targets = memory.resize(targets, (long) capacity * words);
         sources = IntArrays.ensureCapacity(sources, capacity);
         effects = IntArrays.ensureCapacity(effects, capacity);
-        steps = IntArrays.ensureCapacity(steps, capacity);
+        changes = IntArrays.ensureCapacity(changes, capacity);
         clockHashes = IntArrays.ensureCapacity(clockHashes, capacity);
         images = IntArrays.ensureCapacity(images, capacity);
-        memoSlots = IntArrays.ensureCapacity(memoSlots, capacity);
     }
 }

@@ -2,7 +2,9 @@ package org.reachline.symbolic;
 
 import static org.reachline.clocks.Sets.EMPTY;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.Box;
@@ -31,8 +33,8 @@ public final class SetGraph {
     private final MemoryAccount memory;
     private final Effects effects;
     private final LabelledSets sets;
-    private final Instances<Shape> shapes;
-    private final DecisionTrees trees;
+    private final Images images;
+    private final MoveFinder.Shared shared;
     private final @Nullable MoveFinder[] finders;
     private final boolean hasCounters;
     private final int[] members = new int[StateSets.CAPACITY];
@@ -44,7 +46,7 @@ public final class SetGraph {
         void accept(int[] marking, int set);
     }
 
-    /** Receives the number of edges of a {@link Moves#steps step} or switch that leave a configuration. */
+    /** Receives the number of edges of a {@link Moves#step step} or switch that leave a configuration. */
     @FunctionalInterface
     public interface EdgeCounts {
         void add(int configuration, int step, long edges);
@@ -55,8 +57,18 @@ public final class SetGraph {
         this.memory = memory;
         effects = new Effects(memory);
         sets = new LabelledSets(codec, effects, memory);
-        shapes = new Instances<>(memory);
-        trees = new DecisionTrees(memory);
+        images = new Images(sets);
+        DecisionTrees trees = new DecisionTrees(memory);
+        shared = new MoveFinder.Shared(
+                codec,
+                new ArrayList<>(),
+                trees,
+                new Steps(memory),
+                new TreeWalk(trees),
+                effects,
+                images,
+                new SwitchTable[codec.nets().task().model().switches().size()],
+                memory);
         finders = new MoveFinder[codec.nets().size()];
         hasCounters = codec.hasCounters();
     }
@@ -75,7 +87,7 @@ public final class SetGraph {
     }
 
     public Moves newMoves() {
-        return new Moves(codec.words(), memory);
+        return new Moves(codec.words(), shared.switches(), memory);
     }
 
     /** Gives a configuration's declared state. */
@@ -89,10 +101,7 @@ public final class SetGraph {
 
     /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
     public void findMoves(StateSets from, Moves moves) {
-        if (trees.bytes() > FEW_TABLE_BYTES && trees.bytes() > Math.min(MOST_TABLE_BYTES, memory.roomBytes() / 4)) {
-            trees.clear();
-            Arrays.fill(finders, null);
-        }
+        clearTablesIfLarge();
         moves.size = 0;
         int left = from.size;
         for (int index = 0; index < left; index++) {
@@ -113,6 +122,16 @@ public final class SetGraph {
             }
             finderOf(configuration).find(from, members, count, moves);
         }
+        moves.stepCells = shared.steps().cells;
+    }
+
+    private void clearTablesIfLarge() {
+        long bytes = shared.trees().bytes() + shared.steps().bytes();
+        if (bytes > FEW_TABLE_BYTES && bytes > Math.min(MOST_TABLE_BYTES, memory.roomBytes() / 4)) {
+            shared.trees().clear();
+            shared.steps().clear();
+            Arrays.stream(finders).filter(Objects::nonNull).forEach(MoveFinder::forgetTrees);
+        }
     }
 
     /**
@@ -121,7 +140,7 @@ public final class SetGraph {
      * @throws OutgrownException if a target does not fit the codec
      */
     public void findImages(StateSets from, Moves moves) {
-        sets.findImages(from, moves);
+        findUncheckedImages(from, moves);
         for (int move = 0; hasCounters && move < moves.size; move++) {
             int source = moves.sources[move];
             Field full = codec.overflowing(moves.targets, move * from.words);
@@ -133,9 +152,15 @@ public final class SetGraph {
         }
     }
 
+    /** Does the same for a caller that reads only the targets of switches, which always fit. */
+    void findUncheckedImages(StateSets from, Moves moves) {
+        images.find(from, moves);
+        moves.writeTargets(from);
+    }
+
     /** Counts the edges of the moves of some sources, whose sets are interned. Switches out of the task are no moves. */
     public void countEdges(StateSets from, Moves moves, EdgeCounts counts) {
-        sets.countEdges(from, moves, counts);
+        images.countEdges(from, moves, counts);
     }
 
     /** Callers do not change the array. */
@@ -145,12 +170,12 @@ public final class SetGraph {
 
     /** Whether some states of a source have one in which time passes, and from which no wait leads to a step. */
     public boolean anyStuck(StateSets from, int source, int subset) {
-        return sets.countStuck(subset, from.shapes[source]) > 0;
+        return images.countStuck(subset, from.shapes[source]) > 0;
     }
 
     /** Whether they have one in which time passes and nothing ever falls due. */
     public boolean anyAtRest(StateSets from, int source, int subset) {
-        return sets.countAtRest(subset, from.shapes[source]) > 0;
+        return images.countAtRest(subset, from.shapes[source]) > 0;
     }
 
     /** Whether they have one that only switches leave, none of which is urgent. */
@@ -168,7 +193,7 @@ public final class SetGraph {
         Shape shape = from.shapes[source];
         return from.openSwitches[source] > 0
                 ? anyAtRest(from, source, subset)
-                : shape.hasAnytime && sets.countAtRest(subset, shape) > sets.countStuck(subset, shape);
+                : shape.hasAnytime && images.countAtRest(subset, shape) > images.countStuck(subset, shape);
     }
 
     /** Returns one of some states of a source that has a property. {@code anyHas} tells whether a subset has such a state. */
@@ -204,7 +229,7 @@ public final class SetGraph {
     private MoveFinder finderOf(int configuration) {
         MoveFinder finder = finders[configuration];
         if (finder == null) {
-            finder = new MoveFinder(codec, configuration, shapes, trees, effects, sets);
+            finder = new MoveFinder(shared, configuration);
             finders[configuration] = finder;
         }
         return finder;

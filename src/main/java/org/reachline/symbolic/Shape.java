@@ -32,15 +32,15 @@ final class Shape {
     /** The marked places that are timed in this or another configuration, ascending. */
     private final int[] marked;
 
-    Shape(int id, Net net, int header, int[] marked, int[] clocks, int[] starters, int clockHash) {
+    Shape(int id, Net net, int configuration, int flags, int[] marked, int[] clocks, int[] starters, int clockHash) {
         this.id = id;
         this.marked = marked;
         this.clocks = clocks;
         this.starters = starters;
         this.clockHash = clockHash;
-        configuration = header >>> Shapes.FLAG_BITS;
-        instant = (header & Shapes.INSTANT) != 0;
-        everyMoment = (header & Shapes.EVERY_MOMENT) != 0;
+        this.configuration = configuration;
+        instant = (flags & Shapes.INSTANT) != 0;
+        everyMoment = (flags & Shapes.EVERY_MOMENT) != 0;
         boolean allMayPass = !instant;
         boolean anyAnytime = false;
         for (int starter : starters) {

@@ -1,6 +1,7 @@
 package org.reachline.symbolic;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,24 +9,31 @@ import java.util.stream.IntStream;
 import org.reachline.semantics.Net;
 import org.reachline.symbolic.marking.Fields;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.symbolic.marking.Words;
+import org.reachline.task.MemoryAccount;
 
 /**
  * Finds the {@link Shape}s of one configuration by their keys. One thread uses it at a time.
  *
- * <p>A key is a header of the configuration and flags, and then a bit for each timed place, if it is marked, and for each
- * transition that bears on time, if it is enabled. The places and spontaneous transitions are divided into {@link Part}s,
- * each of which gives bits of only one word.
+ * <p>A key has a bit for each timed place, if it is marked, and for each transition that bears on time, if it is enabled.
+ * The places and spontaneous transitions are divided into {@link Part}s, each of which gives bits of only one word. The
+ * lowest bits of every word are left for flags, which count in any of them.
  */
 final class Shapes {
     static final int INSTANT = 1;
     static final int EVERY_MOMENT = 2;
-    static final int FLAG_BITS = 2;
+    private static final int FLAG_BITS = 2;
+    private static final int FLAGS = INSTANT | EVERY_MOMENT;
 
     final List<Part> parts = new ArrayList<>();
     private final MarkingCodec codec;
     private final int configuration;
     private final Net net;
-    private final Instances<Shape> shapes;
+    private final List<Shape> shapes;
+    private final MemoryAccount memory;
+
+    /** Holds the ids, which count from 1. */
+    private final KeyTable ids;
 
     /** Count from the key's start. A place or transition without a bit has 0. */
     private final int[] bitOfPlace;
@@ -33,15 +41,20 @@ final class Shapes {
     private final int[] bitOfTransition;
 
     /** For each bit, its place, or the complement of its transition. */
-    private final IntArrayList meanings = new IntArrayList(new int[Integer.SIZE]);
+    private final IntArrayList meanings = new IntArrayList(new int[FLAG_BITS]);
 
-    private final int[] placeMask;
+    /** The bits that still count where no time passes. */
+    private final int[] instantMask;
+
+    private final int[] flags = new int[StateSets.CAPACITY];
+    private int[] keys = {};
 
     /** Some timed places and spontaneous transitions of one field. */
     record Part(int word, int[] places, int[] transitions) {}
 
-    /** All configurations number their shapes in one table. */
-    Shapes(MarkingCodec codec, int configuration, Instances<Shape> shapes) {
+    /** All configurations list their shapes together. */
+    Shapes(MarkingCodec codec, int configuration, List<Shape> shapes, MemoryAccount memory) {
+        this.memory = memory;
         this.codec = codec;
         this.configuration = configuration;
         this.shapes = shapes;
@@ -61,15 +74,15 @@ final class Shapes {
             byField[home < 0 ? byField.length - 1 : fields.of(home).index].add(~transition);
         }
         Arrays.stream(byField).forEach(this::divide);
-        placeMask = maskOf(IntStream.range(0, net.placeCount()));
+        instantMask = maskOf(IntStream.range(0, net.placeCount()));
+        if (net.concurrent()) {
+            Arrays.fill(instantMask, ~FLAGS);
+        }
+        ids = new KeyTable(keyWords(), 1, memory);
     }
 
     int keyWords() {
-        return Math.ceilDiv(meanings.size(), Integer.SIZE);
-    }
-
-    int header() {
-        return configuration << FLAG_BITS;
+        return Math.max(Words.FEWEST, Math.ceilDiv(meanings.size(), Integer.SIZE));
     }
 
     /** Returns a marked place's bit within the word of its part. */
@@ -90,23 +103,56 @@ final class Shapes {
         return mask;
     }
 
-    /** Returns the shape of the key that begins at {@code at}, which it may change. */
-    Shape find(int[] keys, int at) {
-        if ((keys[at] & INSTANT) != 0) {
-            keys[at] &= ~EVERY_MOMENT;
-            for (int word = 1; word < placeMask.length && !net.concurrent(); word++) {
-                keys[at + word] &= placeMask[word];
-            }
+    /** Finds the shapes of the first {@code count} members of some sources. The keys are those of a {@link TreeWalk}. */
+    void find(int[] columns, StateSets from, int[] members, int count) {
+        int words = instantMask.length;
+        keys = IntArrays.grow(keys, count * words);
+        System.arraycopy(columns, 0, flags, 0, count);
+        for (int word = 1; word < words; word++) {
+            gatherFlags(columns, word * count, count);
         }
-        Shape known = shapes.find(keys, at, placeMask.length);
-        return known != null ? known : shapes.add(decode(keys, at));
+        for (int word = 0; word < words; word++) {
+            normalise(columns, word, count);
+        }
+        for (int position = 0; position < count; position++) {
+            int slot = ids.find(keys, position * words);
+            int id = ids.value(slot);
+            from.shapeIds[members[position]] = id != 0 ? id : add(slot, position * words);
+        }
+        for (int position = 0; position < count; position++) {
+            Shape shape = shapes.get(from.shapeIds[members[position]] - 1);
+            from.shapes[members[position]] = shape;
+            from.clockHashes[members[position]] = shape.clockHash;
+        }
     }
 
-    private Shape decode(int[] keys, int at) {
+    private void gatherFlags(int[] columns, int start, int count) {
+        for (int position = 0; position < count; position++) {
+            flags[position] |= columns[start + position];
+        }
+    }
+
+    /** Writes one word of each key with all the flags, and without what does not count. */
+    private void normalise(int[] columns, int word, int count) {
+        int instantBits = instantMask[word] | INSTANT;
+        for (int position = 0; position < count; position++) {
+            int bits = columns[word * count + position] | flags[position] & FLAGS;
+            keys[position * instantMask.length + word] = bits & (instantBits | (bits & INSTANT) - 1);
+        }
+    }
+
+    private int add(int slot, int at) {
+        memory.take(Instances.BYTES_EACH);
+        shapes.add(decode(at));
+        ids.add(slot, keys, at, shapes.size());
+        return shapes.size();
+    }
+
+    private Shape decode(int at) {
         IntArrayList marked = new IntArrayList();
         IntArrayList starters = new IntArrayList();
-        for (int word = 1; word < placeMask.length; word++) {
-            for (int bits = keys[at + word]; bits != 0; bits &= bits - 1) {
+        for (int word = 0; word < instantMask.length; word++) {
+            for (int bits = keys[at + word] & ~FLAGS; bits != 0; bits &= bits - 1) {
                 int meaning = meanings.getInt(word * Integer.SIZE + Integer.numberOfTrailingZeros(bits));
                 (meaning >= 0 ? marked : starters).add(meaning >= 0 ? meaning : ~meaning);
             }
@@ -126,19 +172,29 @@ final class Shapes {
             clockPlaces[clock] = codec.order().places(configuration)[clockPlaces[clock]];
         }
         return new Shape(
-                shapes.nextId(), net, keys[at], marked.toIntArray(), clockPlaces, starters.toIntArray(), clockHash);
+                shapes.size() + 1,
+                net,
+                configuration,
+                keys[at],
+                marked.toIntArray(),
+                clockPlaces,
+                starters.toIntArray(),
+                clockHash);
     }
 
     /** Makes parts of a field's places and complemented transitions. A field that fits into a word is not divided. */
     private void divide(IntArrayList members) {
         long bits = members.intStream().filter(this::hasBit).count();
         if (bits > Math.floorMod(-meanings.size(), Integer.SIZE)) {
-            meanings.size(keyWords() * Integer.SIZE);
+            beginWord();
         }
         int from = 0;
         for (int index = 0; index < members.size(); index++) {
             int member = members.getInt(index);
             if (hasBit(member)) {
+                if (meanings.size() % Integer.SIZE == 0) {
+                    beginWord();
+                }
                 (member >= 0 ? bitOfPlace : bitOfTransition)[member >= 0 ? member : ~member] = meanings.size();
                 meanings.add(member);
             }
@@ -154,6 +210,10 @@ final class Shapes {
                 from = index + 1;
             }
         }
+    }
+
+    private void beginWord() {
+        meanings.size(Math.ceilDiv(meanings.size(), Integer.SIZE) * Integer.SIZE + FLAG_BITS);
     }
 
     private boolean hasBit(int member) {

@@ -82,10 +82,10 @@ public final class StandstillFinder {
                 return true;
             }
             if (passing) {
-                graph.sets().findImages(next, moves);
+                graph.findUncheckedImages(next, moves);
                 for (int move = 0; move < moves.size; move++) {
                     States target = statesAt(moves.targets, move, moves.images[move]);
-                    if (moves.steps[move] == Moves.SWITCH && seen.add(target.marking())) {
+                    if (moves.step(move) == Moves.SWITCH && seen.add(target.marking())) {
                         pending.add(target);
                     }
                 }

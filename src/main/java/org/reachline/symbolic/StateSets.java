@@ -1,6 +1,7 @@
 package org.reachline.symbolic;
 
 import org.reachline.clocks.Prefetch;
+import org.reachline.symbolic.marking.Words;
 
 /**
  * A few markings, each with a set of its clock values, that are worked on together. Going through them a stage at a time
@@ -20,17 +21,25 @@ public final class StateSets {
 
     // These are known once their moves have been found.
     final Shape[] shapes;
+    final int[] shapeIds;
+    final int[] clockHashes;
     final int[] openSwitches;
     final int[] exits;
 
     /** The moments that each set passes, or the empty set if they were not needed yet. They last until the sets are tidied. */
     final int[] moments;
 
+    /** See {@link ShapeMemo}. They are known while their images are found. */
+    final int[] records;
+
     StateSets(int words, int capacity) {
         this.words = words;
         markings = new int[capacity * words];
         sets = new int[capacity];
         shapes = new Shape[capacity];
+        shapeIds = new int[capacity];
+        clockHashes = new int[capacity];
+        records = new int[capacity];
         openSwitches = new int[capacity];
         exits = new int[capacity];
         moments = new int[capacity];
@@ -42,9 +51,7 @@ public final class StateSets {
 
     /** Adds the marking whose words begin at {@code at}. */
     public void add(int[] source, int at, int set) {
-        for (int word = 0; word < words; word++) {
-            markings[size * words + word] = source[at + word];
-        }
+        Words.copy(source, at, markings, size * words, words);
         sets[size++] = set;
     }
 
@@ -55,7 +62,7 @@ public final class StateSets {
 
     /** See {@link org.reachline.symbolic.marking.MarkingCodec#clockHash}. Its moves have been found. */
     public int clockHash(int index) {
-        return shapes[index].clockHash;
+        return clockHashes[index];
     }
 
     /** Returns how many switches out of the task are open. Its moves have been found. */

@@ -2,7 +2,6 @@ package org.reachline.symbolic;
 
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -19,7 +18,7 @@ import org.reachline.symbolic.marking.Fields;
 import org.reachline.symbolic.marking.MarkingCodec;
 
 /**
- * Runs the step rules of one configuration on a marking, writes the steps in the form that {@link Moves#addStep} reads,
+ * Runs the step rules of one configuration on a marking, writes its {@link Steps},
  * and notes all that they depend on. One thread uses it at a time.
  */
 final class StepLearner {
@@ -33,12 +32,15 @@ final class StepLearner {
     private final Net net;
     private final Fields fields;
     private final Effects effects;
+    private final Steps steps;
     private final StepRelation relation;
     private final Set<Question> questions = new LinkedHashSet<>();
     private int[] tokens = {};
     private int cases;
+    private int list;
 
-    StepLearner(MarkingCodec codec, int configuration, Effects effects) {
+    StepLearner(MarkingCodec codec, int configuration, Effects effects, Steps steps) {
+        this.steps = steps;
         this.codec = codec;
         this.configuration = configuration;
         this.effects = effects;
@@ -67,26 +69,25 @@ final class StepLearner {
         return relation.isEnabled(transition);
     }
 
-    /** Appends the steps of a start for any clock values, or a note that they {@link #DEPENDS_ON_SET depend on the set}. */
-    void addSteps(int[] start, IntArrayList steps) {
-        int before = steps.size();
+    /**
+     * Puts the steps of a start for any clock values in front of a list, or a note that they {@link #DEPENDS_ON_SET depend on
+     * the set}. Returns the longer list.
+     */
+    int addSteps(int[] start, int rest) {
         cases = 0;
-        addSteps(start, _ -> ++cases <= MOST_CASES, steps);
-        if (cases > MOST_CASES) {
-            steps.size(before);
-            steps.add(DEPENDS_ON_SET);
-            steps.add(effects.numberOfStep(start, start.length));
-            steps.add(0);
-            steps.add(0);
-        }
+        int all = addSteps(start, _ -> ++cases <= MOST_CASES, rest);
+        return cases <= MOST_CASES
+                ? all
+                : steps.add(rest, DEPENDS_ON_SET, effects.numberOfStep(start, start.length), 0);
     }
 
-    /** Appends the steps of a start, but none under a part of its guard that is not wanted. */
-    void addSteps(int[] start, Predicate<ClockGuard> wanted, IntArrayList steps) {
+    /** Does so with the steps of a start, but none under a part of its guard that is not wanted. */
+    int addSteps(int[] start, Predicate<ClockGuard> wanted, int rest) {
+        list = rest;
         relation.visitSteps(start, new StepRelation.Visitor() {
             @Override
             public void step(ClockGuard guard, int[] transitions, int count) {
-                write(guard, transitions, count, steps);
+                write(guard, transitions, count);
             }
 
             @Override
@@ -94,9 +95,10 @@ final class StepLearner {
                 return wanted.test(guard);
             }
         });
+        return list;
     }
 
-    private void write(ClockGuard guard, int[] transitions, int count, IntArrayList steps) {
+    private void write(ClockGuard guard, int[] transitions, int count) {
         Int2LongAVLTreeMap changes = changesOf(transitions, count);
         List<Effect.Reset> resets = new ArrayList<>();
         int clockHashChange = 0;
@@ -111,13 +113,10 @@ final class StepLearner {
             }
             changed.add(fields.of(place));
         }
-        steps.add(effects.ofStep(guard, resets));
-        steps.add(effects.numberOfStep(transitions, count));
-        steps.add(clockHashChange);
-        steps.add(changed.size());
+        list = steps.add(
+                list, effects.ofStep(guard, resets), effects.numberOfStep(transitions, count), clockHashChange);
         for (Field field : changed) {
-            steps.add(field.word);
-            steps.add(increment(field, changes));
+            steps.addChange(list, field.word, increment(field, changes));
         }
     }
 

@@ -1,47 +1,42 @@
 package org.reachline.symbolic;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.reachline.semantics.Net;
-import org.reachline.symbolic.marking.MarkingCodec;
 
 /**
  * The steps of one configuration as {@link DecisionTrees}, which learn from the step rules whenever a marking has no leaf.
  * One thread uses it at a time.
  *
  * <p>Each {@link Shapes.Part} has a tree. Its leaves give the part's bits of the shape and, under single firing, the steps
- * that start with its transitions. Under concurrent firing, each start has a tree for its steps.
+ * that start with its transitions. Under concurrent firing, each start has a tree for its steps. Trees are numbered, those
+ * of the parts first, and keep their numbers when they are forgotten.
  */
 final class StepTables {
-    // A leaf: these fields, and then its steps.
-    static final int FLAGS = 0;
-    static final int BITS = 1;
-    static final int STEP_CELLS = 2;
-    private static final int FIRST_STEP = 3;
+    private static final int NO_TREE = 0;
 
-    final DecisionTrees trees;
-    final int[] treeOfPart;
     private final Net net;
     private final Shapes shapes;
+    private final DecisionTrees trees;
+    private final Steps steps;
     private final Effects effects;
-    private final LabelledSets sets;
+    private final Images images;
     private final StepLearner learner;
-    private final IntArrayList leaf = new IntArrayList();
+    private final IntArrayList treeOfNumber = new IntArrayList();
+    private final List<int[]> starts = new ArrayList<>();
     private int loaded;
 
-    StepTables(
-            MarkingCodec codec,
-            int configuration,
-            Shapes shapes,
-            DecisionTrees trees,
-            Effects effects,
-            LabelledSets sets) {
+    StepTables(MoveFinder.Shared shared, int configuration, Shapes shapes) {
         this.shapes = shapes;
-        this.trees = trees;
-        this.effects = effects;
-        this.sets = sets;
-        net = codec.nets().get(configuration);
-        learner = new StepLearner(codec, configuration, effects);
-        treeOfPart = shapes.parts.stream().mapToInt(_ -> trees.newTree()).toArray();
+        trees = shared.trees();
+        steps = shared.steps();
+        effects = shared.effects();
+        images = shared.images();
+        net = shared.codec().nets().get(configuration);
+        learner = new StepLearner(shared.codec(), configuration, effects, steps);
+        treeOfNumber.size(shapes.parts.size());
     }
 
     /** Turns to other sources. */
@@ -49,72 +44,66 @@ final class StepTables {
         loaded = -1;
     }
 
-    /** Returns the index of a part's leaf for a source. */
-    int leafOfPart(int part, StateSets from, int source) {
-        int known = trees.find(treeOfPart[part], from.markings, source * from.words);
-        if (known != DecisionTrees.UNKNOWN) {
-            return ~known;
+    void forgetTrees() {
+        Arrays.fill(treeOfNumber.elements(), NO_TREE);
+    }
+
+    /** Returns the number of a new tree for some spontaneous transitions. It is asked only where they are enabled. */
+    int addStart(int[] transitions) {
+        starts.add(transitions);
+        treeOfNumber.add(NO_TREE);
+        return treeOfNumber.size() - 1;
+    }
+
+    int treeOf(int number) {
+        if (treeOfNumber.getInt(number) == NO_TREE) {
+            treeOfNumber.set(number, trees.newTree());
         }
-        begin(from, source);
-        for (int place : shapes.parts.get(part).places()) {
-            leaf.elements()[BITS] |= learner.isMarked(place) ? shapes.bitOfPlace(place) : 0;
+        return treeOfNumber.getInt(number);
+    }
+
+    /** Returns a source's leaf in the tree with a number. */
+    long leafOf(int number, StateSets from, int source) {
+        long leaf = trees.find(treeOf(number), from.markings, source * from.words);
+        if (leaf == DecisionTrees.UNKNOWN) {
+            load(from, source);
+            leaf = number < shapes.parts.size()
+                    ? learn(shapes.parts.get(number))
+                    : DecisionTrees.leaf(0, learner.addSteps(starts.get(number - shapes.parts.size()), Steps.NONE));
+            trees.add(treeOf(number), from.markings, source * from.words, learner.questions(), leaf);
         }
-        for (int transition : shapes.parts.get(part).transitions()) {
+        return leaf;
+    }
+
+    /** Returns the list for a step that {@link StepLearner#DEPENDS_ON_SET depends on the set}. The source's shape is known. */
+    int stepsOfSet(int step, StateSets from, int source) {
+        load(from, source);
+        return learner.addSteps(
+                effects.transitionsOf(steps.cells[step + Steps.NUMBER]),
+                guard -> images.passes(from, source, effects.ofTest(guard)),
+                Steps.NONE);
+    }
+
+    private long learn(Shapes.Part part) {
+        int bits = 0;
+        int list = Steps.NONE;
+        for (int place : part.places()) {
+            bits |= learner.isMarked(place) ? shapes.bitOfPlace(place) : 0;
+        }
+        for (int transition : part.transitions()) {
             if (learner.isEnabled(transition)) {
-                leaf.elements()[BITS] |= shapes.bitOfTransition(transition);
-                leaf.elements()[FLAGS] |= net.isInstant(transition) ? Shapes.INSTANT : 0;
-                if (!net.concurrent()) {
-                    learner.addSteps(new int[] {transition}, leaf);
-                }
+                bits |= shapes.bitOfTransition(transition) | (net.isInstant(transition) ? Shapes.INSTANT : 0);
+                list = net.concurrent() ? list : learner.addSteps(new int[] {transition}, list);
             }
         }
-        return end(treeOfPart[part], from, source);
+        return DecisionTrees.leaf(bits, list);
     }
 
-    /** Returns the index of the leaf for a start of enabled transitions, which has this tree. */
-    int leafOfStart(int tree, int[] start, StateSets from, int source) {
-        int known = trees.find(tree, from.markings, source * from.words);
-        if (known != DecisionTrees.UNKNOWN) {
-            return ~known;
-        }
-        begin(from, source);
-        learner.addSteps(start, leaf);
-        return end(tree, from, source);
-    }
-
-    /** Adds the steps of a leaf to the moves. The source's shape is known. */
-    void addSteps(int leafIndex, StateSets from, int source, Moves moves) {
-        int[] cells = trees.cells;
-        int at = leafIndex + FIRST_STEP;
-        for (int end = at + cells[leafIndex + STEP_CELLS]; at < end; ) {
-            boolean dependsOnSet = cells[at] == StepLearner.DEPENDS_ON_SET;
-            at = moves.addStep(from, source, cells, at);
-            if (dependsOnSet) {
-                addStepsOfSet(effects.transitionsOf(moves.steps[--moves.size]), from, source, moves);
-            }
-        }
-    }
-
-    private void addStepsOfSet(int[] start, StateSets from, int source, Moves moves) {
-        begin(from, source);
-        learner.addSteps(start, guard -> sets.passes(from, source, effects.ofTest(guard)), leaf);
-        for (int at = FIRST_STEP; at < leaf.size(); ) {
-            at = moves.addStep(from, source, leaf.elements(), at);
-        }
-    }
-
-    private void begin(StateSets from, int source) {
+    private void load(StateSets from, int source) {
         if (loaded != source) {
             learner.load(from.markings, source * from.words);
             loaded = source;
         }
         learner.questions().clear();
-        leaf.clear();
-        leaf.size(FIRST_STEP);
-    }
-
-    private int end(int tree, StateSets from, int source) {
-        leaf.set(STEP_CELLS, leaf.size() - FIRST_STEP);
-        return ~trees.add(tree, from.markings, source * from.words, learner.questions(), leaf);
     }
 }

@@ -7,14 +7,16 @@ import org.reachline.semantics.Net;
 import org.reachline.symbolic.marking.Condition;
 import org.reachline.symbolic.marking.Field;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.symbolic.marking.Words;
 
 /** One switch, on packed markings. Immutable. */
 final class SwitchTable {
+    final int index;
+    final int effect;
     final Condition guard;
     final boolean urgent;
     final boolean leadsOutside;
     private final MarkingCodec codec;
-    private final int effect;
 
     /** The bits of a shape's key for the places whose clocks it keeps. */
     private final int[] keptClocks;
@@ -27,6 +29,7 @@ final class SwitchTable {
 
     SwitchTable(MarkingCodec codec, int index, Shapes shapes, Effects effects) {
         this.codec = codec;
+        this.index = index;
         Switch change = codec.nets().switchAt(index);
         Net net = codec.nets().get(change.source());
         guard = Condition.of(change.guard(), codec.fields(change.source()));
@@ -51,23 +54,22 @@ final class SwitchTable {
         kept = pairs.toArray(Field[]::new);
     }
 
-    /** Whether it keeps a running clock of the shape whose key begins at {@code at}. */
-    boolean keepsClock(int[] keys, int at) {
+    /** Whether it keeps a running clock of the shape whose key begins at {@code at}, and has a word every so often. */
+    boolean keepsClock(int[] keys, int at, int stride) {
         int common = 0;
-        for (int word = 1; word < keptClocks.length; word++) {
-            common |= keys[at + word] & keptClocks[word];
+        for (int word = 0; word < keptClocks.length; word++) {
+            common |= keys[at + word * stride] & keptClocks[word];
         }
         return common != 0;
     }
 
-    /** It is open in the source, and stays inside the task. */
-    void addMove(StateSets from, int source, Moves moves) {
-        int at = moves.add(source, effect, Moves.SWITCH, 0);
-        System.arraycopy(declared, 0, moves.targets, at, declared.length);
-        for (int index = 0; index < kept.length; index += 2) {
-            Field target = kept[index + 1];
-            moves.targets[at + target.word] |= kept[index].valueIn(from.markings, source * from.words) << target.shift;
+    /** Writes where it leads from a marking in which it is open, and returns that target's clock hash. */
+    int writeTarget(int[] markings, int from, int[] targets, int to) {
+        Words.copy(declared, 0, targets, to, declared.length);
+        for (int pair = 0; pair < kept.length; pair += 2) {
+            Field target = kept[pair + 1];
+            targets[to + target.word] |= kept[pair].valueIn(markings, from) << target.shift;
         }
-        moves.clockHashes[moves.size - 1] = codec.clockHash(moves.targets, at);
+        return codec.clockHash(targets, to);
     }
 }

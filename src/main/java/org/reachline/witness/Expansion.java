@@ -54,7 +54,7 @@ final class Expansion {
 
     /** Whether an edge leads to a state, which has this packed marking. */
     boolean leadsTo(int[] key, State target) {
-        moves.retainTarget(key);
+        moves.retainTarget(source, key);
         graph.findImages(source, moves);
         for (int move = 0; move < moves.size; move++) {
             if (graph.only(moves.images[move], target) != Sets.EMPTY) {

@@ -18,7 +18,7 @@ import org.reachline.task.MemoryAccount;
  * starts from a full set, where it would otherwise be expanded many times with thin ones, at two or three times the cost.
  */
 final class Frontier {
-    private static final int READY_PER_TAKEN = 64;
+    private static final int READY_PER_TAKEN = 4;
     private static final int REMEMBERED_VISITS = 1 << 10;
 
     final RecordQueue ready;

@@ -10,6 +10,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Prefetch;
+import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
@@ -35,7 +36,7 @@ final class MarkingStore implements ClockSets.Roots {
     private final LabelledSets sets;
     private final long seed;
     private final MemoryAccount memory;
-    private final @Nullable MarkingTable[] tables = new MarkingTable[ShardFunction.GROUPS];
+    private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
     private final Prefetch prefetch = new Prefetch();
     private final long[] states;
     private long size;
@@ -73,7 +74,7 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Returns null if the group has no markings. */
     @Nullable
-    MarkingTable table(int group) {
+    KeyTable table(int group) {
         return tables[group];
     }
 
@@ -81,7 +82,7 @@ final class MarkingStore implements ClockSets.Roots {
     void offer(Offers offers) {
         int read = 0;
         for (int index = 0; index < offers.size; index++) {
-            MarkingTable table = tableOf(offers.shards[index]);
+            KeyTable table = tableOf(offers.shards[index]);
             read += table.touch(offers.hashes[index]);
         }
         prefetch.use(read);
@@ -89,7 +90,7 @@ final class MarkingStore implements ClockSets.Roots {
         for (int index = 0; index < offers.size; index++) {
             int at = offers.starts[index];
             int set = offers.sets[index];
-            MarkingTable table = tableOf(offers.shards[index]);
+            KeyTable table = tableOf(offers.shards[index]);
             int slot = table.find(offers.markings, at, offers.hashes[index]);
             int value = table.value(slot);
             if ((value & ~QUEUED) == set) {
@@ -116,10 +117,10 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Adds the offers that found other pending sets. */
     private void unite(Offers offers, int count) {
-        sets.prefetchPairs(known, offered, count);
+        sets.prefetchUnions(known, offered, count);
         for (int position = 0; position < count; position++) {
             int index = slots[position];
-            MarkingTable table = tableOf(offers.shards[index]);
+            KeyTable table = tableOf(offers.shards[index]);
             int slot = table.find(offers.markings, offers.starts[index], offers.hashes[index]);
             table.setValue(slot, sets.union(table.value(slot) & ~QUEUED, offered[position]) | QUEUED);
         }
@@ -127,7 +128,7 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Adds a marking that this owner lacks, with its visited set. */
     void restore(int[] markings, int at, int shard, int visited) {
-        MarkingTable table = tableOf(shard);
+        KeyTable table = tableOf(shard);
         int slot = table.find(markings, at, codec.hash(markings, at));
         checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
         table.add(slot, markings, at, visited);
@@ -137,13 +138,13 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
     int visited(int[] marking) {
-        MarkingTable table = tables[ShardFunction.groupOf(shardOf(marking))];
+        KeyTable table = tables[ShardFunction.groupOf(shardOf(marking))];
         return table == null ? EMPTY : Math.max(EMPTY, table.value(table.find(marking, 0, codec.hash(marking, 0))));
     }
 
     /** Adds expanded states to the {@link #visited} set of a marking, which is not empty. */
     void addVisited(int[] marking, int expanded) {
-        MarkingTable table = tableOf(shardOf(marking));
+        KeyTable table = tableOf(shardOf(marking));
         int slot = table.find(marking, 0, codec.hash(marking, 0));
         int before = table.value(slot);
         table.setValue(slot, sets.union(before, expanded));
@@ -173,16 +174,16 @@ final class MarkingStore implements ClockSets.Roots {
         }
         int read = 0;
         for (int index = 0; index < count; index++) {
-            MarkingTable table = tableOf(shards[index]);
+            KeyTable table = tableOf(shards[index]);
             read += table.touch(hashes[index]);
         }
         prefetch.use(read);
         for (int index = 0; index < count; index++) {
-            MarkingTable table = tableOf(shards[index]);
+            KeyTable table = tableOf(shards[index]);
             slots[index] = table.find(queue.cells, queue.get(index), hashes[index]);
             offered[index] = table.value(slots[index]) & ~QUEUED;
         }
-        sets.prefetchPairs(known, offered, count);
+        sets.prefetchAdditions(known, offered, count);
         fresh.size = 0;
         firstVisits.clear();
         for (int index = 0; index < count; index++) {
@@ -204,7 +205,7 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Returns the pending set of a record of the frontier. */
     int pending(RecordQueue queue, int record) {
-        MarkingTable table = tableOf(queue.second(record));
+        KeyTable table = tableOf(queue.second(record));
         return table.value(table.find(queue.cells, record, codec.hash(queue.cells, record))) & ~QUEUED;
     }
 
@@ -217,7 +218,7 @@ final class MarkingStore implements ClockSets.Roots {
                 int record = all.remove();
                 int shard = all.second(record);
                 if (leaves.test(shard)) {
-                    MarkingTable table = tableOf(shard);
+                    KeyTable table = tableOf(shard);
                     int slot = table.find(all.cells, record, codec.hash(all.cells, record));
                     leave(all.cells, record, shard, all.first(record), table.value(slot) & ~QUEUED, leaving);
                     table.setValue(slot, GONE);
@@ -231,7 +232,7 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Hands over the other markings of some shards of a group, and frees their room. */
     void release(int group, IntPredicate leaves, Visitor leaving) {
-        MarkingTable table = tableOf(group * ShardFunction.SHARDS_PER_GROUP);
+        KeyTable table = tableOf(group * ShardFunction.SHARDS_PER_GROUP);
         size -= table.size();
         table.removeIf(slot -> {
             int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
@@ -245,7 +246,7 @@ final class MarkingStore implements ClockSets.Roots {
 
     @Override
     public void update(IntUnaryOperator keep) {
-        for (MarkingTable table : tables) {
+        for (KeyTable table : tables) {
             if (table != null) {
                 table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED));
             }
@@ -263,10 +264,10 @@ final class MarkingStore implements ClockSets.Roots {
         states[configuration] = Math.addExact(states[configuration], gained);
     }
 
-    private MarkingTable tableOf(int shard) {
-        MarkingTable table = tables[ShardFunction.groupOf(shard)];
+    private KeyTable tableOf(int shard) {
+        KeyTable table = tables[ShardFunction.groupOf(shard)];
         if (table == null) {
-            table = new MarkingTable(codec, seed, memory);
+            table = new KeyTable(words, seed, memory);
             tables[ShardFunction.groupOf(shard)] = table;
         }
         return table;

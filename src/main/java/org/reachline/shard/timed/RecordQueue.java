@@ -1,6 +1,7 @@
 package org.reachline.shard.timed;
 
 import java.util.function.IntUnaryOperator;
+import org.reachline.symbolic.marking.Words;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -34,9 +35,7 @@ final class RecordQueue {
         if (cells.length - tail < words + 2) {
             makeRoom();
         }
-        for (int word = 0; word < words; word++) {
-            cells[tail + word] = markings[at + word];
-        }
+        Words.copy(markings, at, cells, tail, words);
         cells[tail + words] = first;
         cells[tail + words + 1] = second;
         tail += words + 2;

@@ -4,6 +4,7 @@ import static org.reachline.clocks.Sets.EMPTY;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.symbolic.KeyTable;
 
 /** Goes through all the markings of a store, which gains and loses none meanwhile. One thread uses it at a time. */
 final class StoreCursor {
@@ -27,7 +28,7 @@ final class StoreCursor {
     /** Moves on, and returns false if there is no further marking. */
     boolean advance() {
         for (; group < ShardFunction.GROUPS; group++, slot = 0) {
-            MarkingTable table = store.table(group);
+            KeyTable table = store.table(group);
             while (table != null && (slot = table.nextFrom(slot)) < table.cells.length) {
                 markings = table.cells;
                 at = slot;

@@ -96,6 +96,16 @@ public final class Fields {
         return ofPlace[place].tokens(ofPlace[place].valueIn(markings, at), indexInField[place]);
     }
 
+    /** Returns a number of tokens that a place does not exceed in any packed marking. */
+    public long mostTokens(int place) {
+        Field field = ofPlace[place];
+        return field.isCounter()
+                ? field.mask
+                : Arrays.stream(field.tabulate(value -> field.tokens(value, indexInField[place])))
+                        .max()
+                        .orElseThrow();
+    }
+
     /** Returns what a place adds to the {@link #clockHash} while it is marked. */
     public int clockHashOf(int place) {
         return clockHashOfPlace[place];

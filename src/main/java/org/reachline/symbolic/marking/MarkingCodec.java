@@ -52,7 +52,7 @@ public final class MarkingCodec {
                         components.get(configuration),
                         configurationBits,
                         (placeClass, seemsSafe) -> counterBits(largest[placeClass], seemsSafe)));
-        words = Arrays.stream(fields).mapToInt(Fields::words).max().orElseThrow();
+        words = Arrays.stream(fields).mapToInt(Fields::words).reduce(Words.FEWEST, Math::max);
     }
 
     /** Returns a place that a transition changes, or -1 if there is none. All those are of one component. */
@@ -153,11 +153,7 @@ public final class MarkingCodec {
 
     /** Returns a hash of the whole marking, whose high bits are the best. */
     public long hash(int[] markings, int at) {
-        long hash = markings[at] * 0x9E3779B97F4A7C15L;
-        for (int word = 1; word < words; word++) {
-            hash = (Long.rotateLeft(hash, 32) + markings[at + word]) * 0x9E3779B97F4A7C15L;
-        }
-        return (hash ^ hash >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L;
+        return Words.hash(markings, at, words);
     }
 
     /** Returns, for each class of places, the largest number that the model names for it. */

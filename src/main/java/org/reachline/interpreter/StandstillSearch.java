@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -33,6 +35,9 @@ public final class StandstillSearch {
     private final Model model;
     private final Interpreter interpreter;
     private final Map<State, Boolean> known = new HashMap<>();
+    /** For a state that is known to lead to movement, the next on its path unless it is the last. */
+    private final Map<State, State> onward = new HashMap<>();
+
     private long knownBytes;
 
     public StandstillSearch(Model model, Interpreter interpreter) {
@@ -61,6 +66,7 @@ public final class StandstillSearch {
     public boolean canMove(State state) {
         if (knownBytes > REMEMBERED_BYTES) {
             known.clear();
+            onward.clear();
             knownBytes = 0;
         }
         Boolean answer = known.get(state);
@@ -72,6 +78,14 @@ public final class StandstillSearch {
         } catch (NoVerdictException failure) {
             throw failure.reason() == NoVerdictException.Reason.OVER_BUDGET ? undecided() : failure;
         }
+    }
+
+    /**
+     * Returns the states of a path to one that moves by itself, or that has an open switch to movement outside the model.
+     * {@link #canMove} has just found that the state can.
+     */
+    public Stream<State> pathToMovement(State state) {
+        return Stream.iterate(state, Objects::nonNull, onward::get);
     }
 
     /** Settles most standstills without looking at any wait, however long the timers are. False if it cannot tell. */
@@ -118,17 +132,25 @@ public final class StandstillSearch {
                     return leadsToMovement(edge.move());
                 }
                 Boolean answer = known.get(edge.target());
-                if (answer != null || parents.containsKey(edge.target())) {
-                    return answer != null && answer;
+                if (answer == null && !parents.containsKey(edge.target())) {
+                    budget.spend(WORK_OF_A_BYTE * bytesOf(edge.target()));
+                    parents.put(edge.target(), state);
+                    pending.add(edge.target());
+                    answer = interpreter.movesByItself(edge.target());
                 }
-                budget.spend(WORK_OF_A_BYTE * bytesOf(edge.target()));
-                parents.put(edge.target(), state);
-                pending.add(edge.target());
-                return interpreter.movesByItself(edge.target());
+                if (answer == null || !answer) {
+                    return false;
+                }
+                onward.put(state, edge.target());
+                knownBytes += bytesOf(edge.target());
+                return true;
             });
             if (found) {
                 for (State onPath = state; onPath != null; onPath = parents.get(onPath)) {
                     remember(onPath, true);
+                    if (parents.get(onPath) != null) {
+                        onward.put(parents.get(onPath), onPath);
+                    }
                 }
                 return true;
             }

@@ -157,6 +157,16 @@ public final class Net {
         return arcs[transition].timedTakes().length == 0 && !anytime[transition];
     }
 
+    /** Whether a marking has the tokens for a transition alone, and passes its tests. */
+    public boolean isEnabled(int transition, int[] marking) {
+        for (Take take : arcs[transition].takes()) {
+            if (marking[take.place()] < take.weight()) {
+                return false;
+            }
+        }
+        return arcs[transition].testsHold(marking);
+    }
+
     /** Returns a transition and all that it may force, directly or not. */
     public BitSet cascade(int transition) {
         BitSet cascade = new BitSet();

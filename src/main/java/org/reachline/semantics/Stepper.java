@@ -98,15 +98,12 @@ public final class Stepper {
     }
 
     private void consider(int transition, int[] marking, long[] clocks) {
-        Net.Arcs arcs = net.arcs(transition);
-        for (Take take : arcs.takes()) {
-            if (marking[take.place()] < take.weight()) {
-                return;
-            }
+        if (!net.isEnabled(transition, marking)) {
+            return;
         }
-        long opening = Waits.opening(arcs.timedTakes(), clocks);
-        long closing = Waits.closing(arcs.timedTakes(), clocks);
-        if (opening <= closing && arcs.testsHold(marking)) {
+        long opening = Waits.opening(net.timedTakes(transition), clocks);
+        long closing = Waits.closing(net.timedTakes(transition), clocks);
+        if (opening <= closing) {
             horizon = Math.min(horizon, Waits.due(net, transition, opening, closing));
             lastClosing = Math.max(lastClosing, closing);
             closings[starterCount] = closing;

@@ -68,16 +68,15 @@ public final class Layout {
         return levels[clock] == ZERO ? 0 : Math.min(member[levels[clock] - 1], stops[clock]);
     }
 
-    /** Returns the box of the member that has these clocks, or null if no set in this layout can have it. */
+    /** Returns the box of the members whose clocks lie in some intervals, or null if no set in this layout can have one. */
     @Nullable
-    Box boxOf(long[] clocks) {
+    Box boxOf(Interval[] clocks) {
         Box box = Box.all(levelCount());
         for (int clock = 0; clock < clocks.length; clock++) {
-            long value = clocks[clock];
+            Interval values = clocks[clock];
             if (levels[clock] != ZERO) {
-                box = box.meet(
-                        levels[clock] - 1, value == stops[clock] ? Interval.from(value) : new Interval(value, value));
-            } else if (value != 0) {
+                box = box.meet(levels[clock] - 1, values.contains(stops[clock]) ? Interval.from(values.low()) : values);
+            } else if (!values.contains(0)) {
                 return null;
             }
         }

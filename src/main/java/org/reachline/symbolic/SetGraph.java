@@ -5,10 +5,12 @@ import static org.reachline.clocks.Sets.EMPTY;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.Box;
 import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Interval;
 import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
 import org.reachline.semantics.Net;
@@ -210,9 +212,12 @@ public final class SetGraph {
 
     /** Returns the part of a set with a state's marking that is that state. */
     public int only(int set, State state) {
-        long[] clocks = Arrays.stream(clockPlaces(state))
-                .mapToLong(place -> state.clocks()[place])
-                .toArray();
+        return within(set, state, place -> new Interval(state.clocks()[place], state.clocks()[place]));
+    }
+
+    /** Returns the part of a set with a state's marking in which each place's clock lies in an interval. */
+    int within(int set, State state, IntFunction<Interval> bounds) {
+        Interval[] clocks = Arrays.stream(clockPlaces(state)).mapToObj(bounds).toArray(Interval[]::new);
         ClockSets diagrams = sets.diagrams();
         Box box = sets.layoutOf(set).boxOf(clocks);
         int member = box == null ? EMPTY : diagrams.restrict(diagrams.unlabel(set), box);

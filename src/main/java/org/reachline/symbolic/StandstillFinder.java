@@ -12,6 +12,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Interval;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
@@ -20,16 +22,19 @@ import org.reachline.symbolic.marking.MarkingCodec;
 
 /**
  * Looks for standstills in sets of reachable states. If it is shown all of a task's sets, it finds one just if there is
- * one. Nearly every set is settled as a whole, and only the others are gone through state by state. One thread uses it
+ * one. Nearly every set is settled as a whole. Of the others it tries one state at a time, and with each that can move
+ * it settles all that can do so by the same path. One thread uses it
  * at a time.
  */
 public final class StandstillFinder {
-    private static final int MOST_STATES_OF_A_SET = 200_000;
+    private static final int MOST_TRIES_IN_A_SET = 200_000;
+    private static final int LONGEST_PATH_TO_WIDEN = 256;
 
     private final SetGraph graph;
     private final MarkingCodec codec;
     private final Nets nets;
     private final StandstillSearch search;
+    private final PathBounds pathBounds;
     private final StateSets next;
     private final Moves moves;
 
@@ -39,7 +44,9 @@ public final class StandstillFinder {
         this.graph = graph;
         codec = graph.codec();
         nets = codec.nets();
-        search = new StandstillSearch(nets.task().model());
+        Interpreter interpreter = new Interpreter(nets.task().model());
+        search = new StandstillSearch(nets.task().model(), interpreter);
+        pathBounds = new PathBounds(nets, interpreter);
         next = graph.newSources(1);
         moves = graph.newMoves();
     }
@@ -102,16 +109,28 @@ public final class StandstillFinder {
     private Optional<State> firstStandstill(StateSets from, int source, IntPredicate anyCandidate) {
         int rest = from.sets[source];
         for (int tried = 0; rest != EMPTY && anyCandidate.test(rest); tried++) {
-            if (tried == MOST_STATES_OF_A_SET) {
+            if (tried == MOST_TRIES_IN_A_SET) {
                 throw StandstillSearch.undecided();
             }
             State state = graph.pick(from, source, rest, anyCandidate);
             if (search.isStandstill(state)) {
                 return Optional.of(state);
             }
-            rest = ClockSets.newOf(graph.sets().diagrams().addNew(graph.only(rest, state), rest));
+            rest = ClockSets.newOf(graph.sets().diagrams().addNew(movingLike(state, rest), rest));
         }
         return Optional.empty();
+    }
+
+    /** Returns a part of a set that holds one of its states, which was just found to move again, and no standstill. */
+    private int movingLike(State state, int set) {
+        long worthwhile =
+                Math.min(LONGEST_PATH_TO_WIDEN, graph.sets().diagrams().size(set));
+        List<State> path = search.pathToMovement(state).limit(worthwhile).toList();
+        if (path.size() == worthwhile) {
+            return graph.only(set, state);
+        }
+        Interval[] bounds = pathBounds.of(path);
+        return graph.within(set, state, place -> bounds[place]);
     }
 
     private boolean isUrgent(StateSets from, int source) {

@@ -34,6 +34,14 @@ class ThinSetsTest {
             configuration Main { instance a : Oven(1) instance b : Oven(2) instance other : Other }
             """;
 
+    private static final String ALARM = """
+                module Cell { place run = 1, aging = 1, alarm, acked, none
+                  transition trip : run[0, 300000] -> alarm
+                  anytime transition ack : alarm[0, 0] -> acked
+                  transition restart : acked + aging -> run + aging
+                  transition never : none + aging[400000, inf] -> }
+                configuration Main { instance m : Cell }""";
+
     private record Answer(long states, long edges, List<Goal.Kind> goals) {}
 
     @ParameterizedTest
@@ -75,6 +83,19 @@ class ThinSetsTest {
                         module Other { place x = 1, y, w = 1
                           transition late : w[1, inf] -> y
                           transition both : x[0, 0] + y[1, inf] -> }""")).isEqualTo(new Answer(6, 7, List.of()));
+    }
+
+    @Test
+    void anAlarmThatMustBeAcknowledgedAtOnceIsNoStandstill() {
+        assertThat(answer(ALARM)).isEqualTo(new Answer(600_003, 900_003, List.of()));
+    }
+
+    /** The line moves again unless the alarm comes at the very start, and then only the operator's lamp can. */
+    @Test
+    void oneStandstillIsFoundAmongManyStatesThatCanMove() {
+        String text = ALARM.replace("ack : alarm[0, 0] -> acked", "ack : alarm[0, 0] + aging[1, inf] -> acked + aging")
+                .replace("transition never", "anytime transition lamp : alarm[5, 5] -> transition never");
+        assertThat(answer(text).goals()).contains(Goal.Kind.STANDSTILL);
     }
 
     @Test

@@ -5,7 +5,7 @@ import org.reachline.task.CheckOptions;
 /**
  * A job without its files.
  *
- * @param fingerprint of its sources; empty for a job of version 1
+ * @param fingerprint of its sources; empty for a job of an earlier version, whose fingerprint was made in another way
  * @param submittedMillis a date, which is only shown
  * @param submittedUptimeMillis by the {@link UptimeClock}
  */
@@ -18,4 +18,8 @@ public record JobRecord(
         String fingerprint,
         long sequence,
         long submittedMillis,
-        long submittedUptimeMillis) {}
+        long submittedUptimeMillis) {
+    JobRecord withoutFingerprint() {
+        return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis);
+    }
+}

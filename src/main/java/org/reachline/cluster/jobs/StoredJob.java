@@ -43,6 +43,10 @@ sealed interface StoredJob {
     record VersionTwo(JobRecord job, List<String> digests) implements StoredJob {
         record Contents(String main, List<List<String>> bundles, Map<String, String> links) {}
 
+        public VersionTwo {
+            job = job.withoutFingerprint();
+        }
+
         @Override
         public PackedSources sources(Function<String, Packed> parts) {
             return PackedSources.of(unpack(digests.stream().map(parts).iterator()));

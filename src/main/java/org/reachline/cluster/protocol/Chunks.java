@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 
 /**
  * Cuts bytes where a rolling hash of the last 64 has a rare value, so that an edit moves only the cuts next to it. The
- * hash is the Gear hash. Where the cuts fall decides only how much two texts share, and never what is read back.
+ * hash is the Gear hash. The cuts go into a job's fingerprint.
  */
 final class Chunks {
     private static final int LEAST_SPACING_BYTES = 16 << 10;

@@ -20,7 +20,7 @@ import org.reachline.language.diagnostic.ModelException;
  * A model's files, joined and cut into a few compressed {@link Chunks}, however many files it has. Two revisions have
  * all parts in common but those around their edits, and the catalog receives and stores each part once.
  *
- * @param fingerprint is equal for equal sources, however they were cut and compressed
+ * @param fingerprint is equal for equal sources, however they were compressed
  * @param parts the {@link Contents}, and then each chunk; then the same of the old model, if any
  */
 public record PackedSources(String fingerprint, List<SourcePart> parts) {
@@ -28,7 +28,7 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     private static final int MAX_PLAIN_BYTES = 32 << 20;
 
     private static final int MAX_PARTS = 2 * (1 + Chunks.MOST_CHUNKS);
-    private static final int LONGEST_FINGERPRINT = 128;
+    private static final int LONGEST_FINGERPRINT = 64;
 
     /** The name and length of each file, in the order of their bytes, and all else that {@link Sources} has. */
     record Contents(String main, List<String> names, List<Integer> lengths, Map<String, String> links, int chunks) {
@@ -62,6 +62,10 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     /** Throws {@link TooLargeException} if the parts at hand are past a limit. */
     public void requireFits() {
         requireFits(size());
+        requireFitsUnpacked();
+    }
+
+    private void requireFitsUnpacked() {
         if (plainBytes() > MAX_PLAIN_BYTES) {
             throw new TooLargeException(
                     "the model's files take more than " + (MAX_PLAIN_BYTES >> 20) + " MiB; gzip a large PNML file");
@@ -92,7 +96,7 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     /** Needs every part. A client packed them and no member opened them, so it may throw {@link ModelException}. */
     public Sources unpack() {
         try {
-            requireFits();
+            requireFitsUnpacked();
             return unpack(
                     parts.stream().map(part -> requireNonNull(part.content())).iterator());
         } catch (RuntimeException e) {

@@ -3,9 +3,11 @@ package org.reachline.cluster.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.reachline.cluster.TooLargeException;
@@ -24,6 +26,17 @@ class PackedSourcesTest {
             packed.requireWellFormed();
             assertThat(packed.unpack()).isEqualTo(sources);
         }
+    }
+
+    /** If this fails, a key that is used again after an upgrade would be refused as that of another job. */
+    @Test
+    void theFingerprintIsThatOfStoredJobs() {
+        byte[] text = new byte[1 << 20];
+        new Random(1).nextBytes(text);
+        Sources old = new Sources("a", Map.of("a", Arrays.copyOf(text, 100_000)));
+        Sources sources = new Sources("a", Map.of("a", text, "b", new byte[300_000]), Map.of("c", "b"), old);
+        assertThat(PackedSources.of(sources).fingerprint())
+                .isEqualTo("8ad190ce358f0928481afea1b57a934093e202bf6bbff2ce329219408ef3e773");
     }
 
     @Test

@@ -4,7 +4,6 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,9 @@ final class Homes {
         long fingerprint = Fingerprints.of(key).asLong();
         List<Peer> ranked = all.stream()
                 .filter(peer -> !failedAtNanos.containsKey(peer.name()))
-                .sorted(Comparator.comparingLong(peer -> weight(peer, fingerprint)))
+                .map(peer -> Map.entry(weight(peer, fingerprint), peer))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
                 .toList();
         Set<String> failureDomains = new HashSet<>();
         List<Peer> holders = new ArrayList<>();

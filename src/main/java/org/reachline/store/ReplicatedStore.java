@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.StoreRequest.Reply;
@@ -27,7 +27,12 @@ import org.reachline.transport.Transport;
  * for a while.
  */
 public final class ReplicatedStore implements Store, AutoCloseable {
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+    /** When neither holder answers, this node is more likely the slow one, and a false miss may cost a large search. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
+    /** How long one holder is waited for once the other has answered that it lacks the value. */
+    private static final Duration SECOND_READ_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
     private static final int WRITE_ATTEMPTS = 2;
@@ -99,33 +104,34 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     }
 
     private Optional<byte[]> fetch(byte[] key) {
-        CompletableFuture<Optional<byte[]>> firstHit = new CompletableFuture<>();
+        CompletableFuture<Optional<byte[]>> value = new CompletableFuture<>();
         CompletableFuture<?>[] replies = homes.choose(key).holders().stream()
                 .map(holder -> ask(holder, new StoreRequest.Get(key), READ_TIMEOUT)
-                        .thenAccept(reply -> {
-                            if (reply.isPresent()) {
-                                firstHit.complete(reply);
+                        .thenAccept(reply -> reply.ifPresent(answered -> {
+                            if (answered.value() != null) {
+                                value.complete(Optional.of(answered.value()));
+                            } else {
+                                var _ = value.completeOnTimeout(
+                                        Optional.empty(), SECOND_READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
                             }
-                        }))
+                        })))
                 .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(replies)
-                .thenApply(_ -> firstHit.getNow(Optional.empty()))
-                .applyToEither(firstHit, Function.identity())
-                .join();
+        var _ = CompletableFuture.allOf(replies).whenComplete((_, _) -> value.complete(Optional.empty()));
+        return value.join();
     }
 
     private boolean writeToAll(List<Peer> holders, StoreRequest request) {
-        List<CompletableFuture<Optional<byte[]>>> replies = holders.stream()
+        List<CompletableFuture<Optional<Reply>>> replies = holders.stream()
                 .map(holder -> ask(holder, request, WRITE_TIMEOUT))
                 .toList();
-        return replies.stream().allMatch(reply -> reply.join().isPresent());
+        return replies.stream().allMatch(reply -> reply.join().map(Reply::value).isPresent());
     }
 
-    private CompletableFuture<Optional<byte[]>> ask(Peer holder, StoreRequest request, Duration timeout) {
+    /** Completes with nothing if the holder does not answer. */
+    private CompletableFuture<Optional<Reply>> ask(Peer holder, StoreRequest request, Duration timeout) {
         return transport
                 .call(holder, Topic.STORE, Cbor.write(request), timeout)
-                .thenApply(reply ->
-                        Optional.ofNullable(Cbor.read(reply, Reply.class).value()))
+                .thenApply(reply -> Optional.of(Cbor.read(reply, Reply.class)))
                 .exceptionally(_ -> {
                     homes.suspect(holder);
                     return Optional.empty();

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReleasedFiles;
 import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
 
 final class ReplicatedStoreTest {
     private static final byte[] VALUE = {4, 5, 6};
@@ -76,6 +79,23 @@ final class ReplicatedStoreTest {
         network.isolate("node0");
 
         assertThat(stores.getFirst().get(key(0))).isEmpty();
+    }
+
+    @Test
+    void holdersThatAreBothSlowCostNoMiss() {
+        start("a", "b");
+        byte[] reply = Cbor.write(new StoreRequest.Reply(VALUE));
+        for (Peer holder : peers) {
+            network.leave(holder.name());
+            network.join(holder)
+                    .serve(
+                            Topic.STORE,
+                            _ -> new CompletableFuture<byte[]>()
+                                    .completeOnTimeout(reply, 1_300, TimeUnit.MILLISECONDS));
+        }
+        stores.add(ReplicatedStore.start(network.join("reader"), disk("reader"), () -> peers));
+
+        assertThat(stores.getLast().get(key(0))).contains(VALUE);
     }
 
     @Test

@@ -120,7 +120,7 @@ public final class CanonicalTask {
     private Goal restore(Goal goal) {
         int configuration = order.configurations().original(goal.configuration());
         int index = switch (goal.kind()) {
-            case DEADLOCK, STANDSTILL -> 0;
+            case DEADLOCK, STANDSTILL, TIME_LOCK -> 0;
             case INVARIANT -> order.nets().get(configuration).invariants().original(goal.index());
             case EXIT -> order.switches().original(goal.index());
         };

@@ -44,6 +44,11 @@ public record Counterexample(
         return kind == Kind.PROPERTY && Allowance.NO_STANDSTILL.word().equals(property);
     }
 
+    /** Whether steps alone never let time pass again after the last state. */
+    public boolean endsInTimeLock() {
+        return kind == Kind.PROPERTY && Allowance.NO_TIME_LOCK.word().equals(property);
+    }
+
     /** Orders the shortest first, and those whose traces are left out last. */
     public static Comparator<Counterexample> shortestFirst() {
         return Comparator.comparingInt(found -> found.traceLeftOut == null ? found.trace.size() : Integer.MAX_VALUE);

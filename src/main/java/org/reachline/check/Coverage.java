@@ -58,6 +58,8 @@ final class Coverage {
             case NO_INVARIANT_DROPPED -> true;
             // An engine may show a standstill only where an urgent switch has taken it.
             case NO_STANDSTILL -> enters(configuration) && (verdict.holds() || !hasUrgentSwitch(configuration));
+            // It is also listed where it fails in one configuration and is undecided in another.
+            case NO_TIME_LOCK -> enters(configuration) && verdict.holds();
             default -> enters(configuration);
         };
     }

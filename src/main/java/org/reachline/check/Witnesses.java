@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.Replay;
 import org.reachline.interpreter.StandstillSearch;
+import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
@@ -33,6 +34,7 @@ public record Witnesses(Model model, Interpreter interpreter) {
         return switch (goal.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(state);
             case STANDSTILL -> new StandstillSearch(model, interpreter).isStandstill(state);
+            case TIME_LOCK -> new TimeLockSearch(model, interpreter).isTimeLock(state);
             case INVARIANT ->
                 !model.configurations()
                         .get(goal.configuration())

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.KeepLoss;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
+import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
@@ -18,6 +19,7 @@ final class StateFindings {
     private final Interpreter interpreter;
     private final List<KeepLoss> losses;
     private final @Nullable StandstillSearch standstills;
+    private final boolean hasTimeLock;
 
     /** Of the properties, only those that are known to fail somewhere are looked for. */
     StateFindings(Model model, Set<String> failedProperties) {
@@ -27,6 +29,7 @@ final class StateFindings {
         standstills = failedProperties.contains(Allowance.NO_STANDSTILL.word())
                 ? new StandstillSearch(model, interpreter)
                 : null;
+        hasTimeLock = failedProperties.contains(Allowance.NO_TIME_LOCK.word());
     }
 
     List<String> in(State state) {
@@ -39,6 +42,9 @@ final class StateFindings {
                         findings.add("invariant " + invariants.get(index).name()));
         if (standstills != null && standstills.isStandstill(state)) {
             findings.add("property " + Allowance.NO_STANDSTILL.word());
+        }
+        if (hasTimeLock && new TimeLockSearch(model, interpreter).isTimeLock(state)) {
+            findings.add("property " + Allowance.NO_TIME_LOCK.word());
         }
         if (losses.stream().anyMatch(loss -> loss.occursIn(state))) {
             findings.add("property " + KeepLoss.PROPERTY);

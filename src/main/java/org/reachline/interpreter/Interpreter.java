@@ -199,7 +199,7 @@ public final class Interpreter {
         return wait;
     }
 
-    private boolean isUrgent(State state) {
+    boolean isUrgent(State state) {
         for (int index : switchesFrom.get(state.configuration())) {
             if (model.switches().get(index).urgent() && isOpen(state, index)) {
                 return true;
@@ -304,7 +304,7 @@ public final class Interpreter {
         return new State(change.target(), marking, clocks);
     }
 
-    private Net net(State state) {
+    Net net(State state) {
         return nets.get(state.configuration()).get();
     }
 }

@@ -29,13 +29,12 @@ record Prospect(State state, BitSet unknown) {
                     index < transitions.size();
                     index = mayFire.nextClearBit(index + 1)) {
                 Transition transition = transitions.get(index);
-                if (wider.mayEnable(transition) && mayBeTriggered(transition, mayFire)) {
+                if (wider.mayEnable(transition) && transition.isTriggeredBy(mayFire::get)) {
                     if (transition.fallsDue()) {
                         return Optional.empty();
                     }
                     mayFire.set(index);
-                    transition.takes().forEach(take -> wider.unknown.set(take.place()));
-                    transition.puts().forEach(put -> wider.unknown.set(put.place()));
+                    transition.touchedPlaces().forEach(wider.unknown::set);
                 }
             }
         } while (mayFire.cardinality() > before);
@@ -61,13 +60,6 @@ record Prospect(State state, BitSet unknown) {
                 return false;
             }
         }
-        return transition.tests().stream()
-                .allMatch(test -> test.holds(state.marking())
-                        || (test.place() != Transition.Test.NO_PLACE && unknown.get(test.place())));
-    }
-
-    private static boolean mayBeTriggered(Transition transition, BitSet mayFire) {
-        return transition.neededTriggers().stream()
-                .allMatch(drivers -> drivers.stream().anyMatch(mayFire::get));
+        return transition.tests().stream().allMatch(test -> test.mayHold(state.marking(), unknown));
     }
 }

@@ -1,7 +1,10 @@
 package org.reachline.model;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A transition with its signals resolved.
@@ -44,6 +47,17 @@ public record Transition(
                 : List.of(triggers.stream().flatMap(List::stream).toList());
     }
 
+    /** Whether it is spontaneous, or a step with these transitions would trigger it. */
+    public boolean isTriggeredBy(IntPredicate inStep) {
+        return neededTriggers().stream().allMatch(drivers -> drivers.stream().anyMatch(inStep::test));
+    }
+
+    /** Returns the places that it takes from or puts into. */
+    public IntStream touchedPlaces() {
+        return IntStream.concat(
+                takes.stream().mapToInt(Take::place), puts.stream().mapToInt(Put::place));
+    }
+
     /** An input arc, open while the place's clock lies in {@code [earliest, latest]}. */
     public record Take(int place, int weight, long earliest, long latest) {
         public static final long INFINITY = Long.MAX_VALUE;
@@ -81,6 +95,11 @@ public record Transition(
 
         public boolean holds(int[] marking) {
             return ((place == NO_PLACE ? 0 : marking[place]) >= threshold) == atLeast;
+        }
+
+        /** Whether it holds in a marking, or reads one of some places whose tokens are not known. */
+        public boolean mayHold(int[] marking, BitSet unknown) {
+            return holds(marking) || (place != NO_PLACE && unknown.get(place));
         }
     }
 }

@@ -6,6 +6,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.KeepLoss;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
@@ -26,13 +28,20 @@ public final class Endings {
         };
     }
 
-    /** Returns what each module waits for at a deadlock or standstill, the tokens that make an invariant false, or those that a switch loses. */
+    /** Returns what each module waits for at a deadlock or standstill, the loop of a time lock, the tokens that make an invariant false, or those that a switch loses. */
     public static List<String> explain(Model model, Counterexample counterexample, State end) {
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
         }
         if (counterexample.endsInStandstill()) {
             return waits(model, end);
+        }
+        if (counterexample.endsInTimeLock()) {
+            return new TimeLockSearch(model, new Interpreter(model))
+                    .loopFrom(end).stream()
+                            .map(transition ->
+                                    transition.location() + ": " + transition.name() + " fires for ever, in no time")
+                            .toList();
         }
         return switch (counterexample.kind()) {
             case PROPERTY ->

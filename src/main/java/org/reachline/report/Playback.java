@@ -10,6 +10,7 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.KeepLoss;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
+import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -88,6 +89,9 @@ public final class Playback {
             return new StandstillSearch(model, interpreter).isStandstill(end)
                     ? null
                     : "the last state is no standstill";
+        }
+        if (claim.endsInTimeLock()) {
+            return new TimeLockSearch(model, interpreter).isTimeLock(end) ? null : "the last state is no time lock";
         }
         return switch (claim.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";

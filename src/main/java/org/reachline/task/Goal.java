@@ -15,6 +15,8 @@ public record Goal(Kind kind, int configuration, int index) {
          * gives a path to one in each configuration that has one, since revisions are compared by those. It may leave
          * out a state that an urgent switch takes to another standstill.
          */
-        STANDSTILL
+        STANDSTILL,
+        /** Steps alone never let time pass again. The index is 0. No engine looks for it. */
+        TIME_LOCK
     }
 }

@@ -3,7 +3,6 @@ package org.reachline.warning;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.reachline.model.Transition;
 
 /** What the structure of a net alone says about which of its transitions can fire for ever. */
@@ -12,16 +11,24 @@ public final class Repetition {
     private static final int MOST_ROUNDS = 64;
 
     private final List<Transition> transitions;
-    private final BitSet repeatable = new BitSet();
+    private final BitSet repeatable;
 
-    private Repetition(List<Transition> transitions) {
+    private Repetition(List<Transition> transitions, BitSet repeatable) {
         this.transitions = transitions;
+        this.repeatable = repeatable;
     }
 
     /** Returns those that might fire again and again while only the candidates fire. Every such cycle lies within them. */
     public static BitSet among(List<Transition> transitions, IntPredicate candidate) {
-        Repetition repetition = new Repetition(transitions);
-        IntStream.range(0, transitions.size()).filter(candidate).forEach(repetition.repeatable::set);
+        BitSet all = new BitSet();
+        all.set(0, transitions.size());
+        return among(transitions, all, candidate);
+    }
+
+    /** Likewise, where all the candidates are among some transitions. */
+    static BitSet among(List<Transition> transitions, BitSet some, IntPredicate candidate) {
+        Repetition repetition = new Repetition(transitions, new BitSet());
+        some.stream().filter(candidate).forEach(repetition.repeatable::set);
         int rounds = 0;
         while (rounds < MOST_ROUNDS && repetition.dropUnsupplied()) {
             rounds++;

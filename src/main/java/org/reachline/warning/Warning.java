@@ -36,7 +36,8 @@ public record Warning(Kind kind, Location location, String message, List<Subject
         NEVER_ENTERED,
         NEVER_FIRES,
         SWITCH_ONLY,
-        ZERO_TIME_CYCLE;
+        ZERO_TIME_CYCLE,
+        TIME_LOCK_UNDECIDED;
 
         /** Returns what waives warnings of this kind. */
         public Allowance allowance() {

@@ -50,8 +50,11 @@ public final class Warnings {
 
     /**
      * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
+     *
+     * @param undecided the configurations in which a time lock was neither found nor ruled out
      */
-    public static List<Warning> of(ParsedModel parsed, List<Share> shares, CycleSample sample) {
+    public static List<Warning> of(
+            ParsedModel parsed, List<Share> shares, CycleSample sample, List<Integer> undecided) {
         Warnings warnings = new Warnings(parsed, shares);
         return Stream.of(
                         warnings.unconnected(parsed.openInputs()),
@@ -59,7 +62,8 @@ public final class Warnings {
                                 parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
                         warnings.neverEntered(),
                         warnings.neverFired(),
-                        warnings.switchOnly())
+                        warnings.switchOnly(),
+                        warnings.timeLockUndecided(undecided))
                 .flatMap(Warnings::capped)
                 .toList();
     }
@@ -170,6 +174,22 @@ public final class Warnings {
                                 + " has a state that only a switch can leave; switches are optional, so the line may stand there",
                         List.of(Subject.of(each.name()))))
                 .toList();
+    }
+
+    private List<Warning> timeLockUndecided(List<Integer> undecided) {
+        List<Configuration> nets = undecided.stream()
+                .filter(index -> judges(Kind.TIME_LOCK_UNDECIDED, index))
+                .map(this::configuration)
+                .toList();
+        List<String> names = nets.stream().map(Configuration::name).toList();
+        return nets.isEmpty()
+                ? List.of()
+                : List.of(new Warning(
+                        Kind.TIME_LOCK_UNDECIDED,
+                        nets.getFirst().location(),
+                        "no_time_lock is not judged in %s: a loop of steps without a delay cannot be ruled out, and a sample of the states has none"
+                                .formatted(Phrases.list(names, "and")),
+                        names.stream().map(Subject::of).toList()));
     }
 
     private List<Integer> enteredAndJudged(Kind kind) {

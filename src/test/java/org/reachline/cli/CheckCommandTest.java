@@ -143,7 +143,7 @@ class CheckCommandTest {
                 .parse(junit.toFile())
                 .getDocumentElement();
         assertThat(Stream.of("tests", "failures", "errors").map(suites::getAttribute))
-                .containsExactly("12", "1", "1");
+                .containsExactly("14", "1", "1");
         assertThat(suites.getElementsByTagName("failure").item(0).getTextContent())
                 .contains("switch derate");
         assertThat(((Element) suites.getElementsByTagName("testsuite").item(2)).getAttribute("name"))

@@ -137,7 +137,8 @@ final class FindingsTest {
                 json(1, WORN_MILL.formatted("mill.busy keep all"), method, "--traces=" + traces, "--junit=" + junit);
 
         assertThat(result.at("/properties/1/name").asText()).isEqualTo("keep_all_loses_nothing");
-        assertThat(result.get("properties").findValuesAsText("holds")).containsExactly("true", "false", "true", "true");
+        assertThat(result.get("properties").findValuesAsText("holds"))
+                .containsExactly("true", "false", "true", "true", "true");
         assertThat(result.at("/properties/1/location/line").asInt()).isEqualTo(7);
         assertThat(result.findValues("violated")).hasSize(2).allMatch(JsonNode::isEmpty);
         assertThat(Files.readString(junit)).contains("name=\"property keep_all_loses_nothing\"", "failures=\"1\"");
@@ -154,10 +155,10 @@ final class FindingsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "mill.idle keep all, 4",
-        "mill.busy keep lamp, 4",
-        "mill.busy, 4",
-        "mill.busy keep all allow keep_all_loses_nothing, 3"
+        "mill.idle keep all, 5",
+        "mill.busy keep lamp, 5",
+        "mill.busy, 5",
+        "mill.busy keep all allow keep_all_loses_nothing, 4"
     })
     void aSwitchThatLosesNothingOrSaysWhatItMeansPasses(String rest, int judged) throws IOException {
         assertThat(json(0, WORN_MILL.formatted(rest)).get("properties")).hasSize(judged);

@@ -100,6 +100,7 @@ public final class GraphSearch {
                         switch (goal.kind()) {
                             case DEADLOCK -> interpreter.isDeadlock(state);
                             case STANDSTILL -> new StandstillSearch(task.model()).isStandstill(state);
+                            case TIME_LOCK -> false;
                             case INVARIANT -> interpreter.violated(state).contains(goal.index());
                             case EXIT ->
                                 task.model()

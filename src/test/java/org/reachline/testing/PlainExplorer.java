@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.Replay;
 import org.reachline.interpreter.StandstillSearch;
+import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -91,6 +92,7 @@ public final class PlainExplorer {
                 && switch (goal.kind()) {
                     case DEADLOCK -> interpreter.isDeadlock(end);
                     case STANDSTILL -> new StandstillSearch(model).isStandstill(end);
+                    case TIME_LOCK -> new TimeLockSearch(model, interpreter).isTimeLock(end);
                     case INVARIANT -> interpreter.violated(end).contains(goal.index());
                     case EXIT ->
                         interpreter

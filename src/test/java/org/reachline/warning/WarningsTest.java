@@ -145,6 +145,7 @@ class WarningsTest {
         return Warnings.of(
                 parsed,
                 PlainExplorer.explore(parsed.model()).shares(),
-                new FrozenStates(Task.of(parsed.model()), 100_000));
+                new FrozenStates(Task.of(parsed.model()), 100_000),
+                List.of());
     }
 }

@@ -83,7 +83,7 @@ final class Counterexamples {
     private Counterexample name(Goal goal, @Nullable List<Counterexample.Entry> trace) {
         Counterexample.Kind kind = goal.kind() == Goal.Kind.DEADLOCK
                 ? Counterexample.Kind.DEADLOCK
-                : goal.kind() == Goal.Kind.STANDSTILL || properties.lossAt(goal).isPresent()
+                : goal.kind() != Goal.Kind.INVARIANT || properties.lossAt(goal).isPresent()
                         ? Counterexample.Kind.PROPERTY
                         : Counterexample.Kind.INVARIANT;
         return new Counterexample(
@@ -98,6 +98,9 @@ final class Counterexamples {
     private String nameOf(Goal goal) {
         if (goal.kind() == Goal.Kind.STANDSTILL) {
             return Allowance.NO_STANDSTILL.word();
+        }
+        if (goal.kind() == Goal.Kind.TIME_LOCK) {
+            return Allowance.NO_TIME_LOCK.word();
         }
         return goal.kind() == Goal.Kind.INVARIANT
                 ? model.configurations()

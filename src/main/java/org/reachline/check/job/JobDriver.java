@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
@@ -222,7 +223,11 @@ final class JobDriver implements Job {
         } catch (NoVerdictException undecided) {
             return failed(Failures.describe(undecided));
         }
-        return new Verdicts(parsed, answers, agenda.counterexamples(reported)).result(label, work, properties);
+        TimeLocks timeLocks = TimeLocks.in(parsed, answers);
+        reported =
+                Stream.concat(reported.stream(), timeLocks.witnesses().stream()).toList();
+        return new Verdicts(parsed, answers, agenda.counterexamples(reported))
+                .result(label, work, properties, timeLocks);
     }
 
     private void pursue(List<Agenda.Item> items) {

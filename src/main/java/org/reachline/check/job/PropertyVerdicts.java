@@ -30,12 +30,21 @@ import org.reachline.warning.Warning;
  */
 record PropertyVerdicts(
         ParsedModel parsed, BuiltInProperties properties, List<Share> shares, Map<Goal, Counterexample> found) {
-    List<PropertyResult> judge(List<Warning> warnings) {
+    private static final String STANDSTILL =
+            "the line can come to a standstill in %s: it is no deadlock, but whatever switch or anytime transition follows, nothing moves by itself again";
+    private static final String TIME_LOCK =
+            "time can stop for good in %s: steps without a delay go on for ever, so no timer runs out and what would follow is not checked";
+
+    /** Leaves out a property that is not known to hold or to fail. */
+    List<PropertyResult> judge(List<Warning> warnings, TimeLocks timeLocks) {
         Map<Allowance, List<PropertyResult>> failures = new LinkedHashMap<>();
-        failures.put(Allowance.NO_STANDSTILL, standstills());
+        failures.put(Allowance.NO_STANDSTILL, failuresAt(Goal.Kind.STANDSTILL, Allowance.NO_STANDSTILL, STANDSTILL));
         failures.put(Allowance.KEEP_ALL_LOSES_NOTHING, keepLosses());
         failures.put(Allowance.NO_INVARIANT_DROPPED, droppedInvariants());
         failures.put(Allowance.EVERY_TARGET_ENTERED, unenteredTargets());
+        if (timeLocks.undecided().isEmpty() || !timeLocks.witnesses().isEmpty()) {
+            failures.put(Allowance.NO_TIME_LOCK, failuresAt(Goal.Kind.TIME_LOCK, Allowance.NO_TIME_LOCK, TIME_LOCK));
+        }
         failures.keySet().removeIf(parsed.findingRules()::allows);
         parsed.findingRules().denied().forEach(kind -> failures.put(kind, denied(kind, warnings)));
         return failures.entrySet().stream()
@@ -43,16 +52,13 @@ record PropertyVerdicts(
                 .toList();
     }
 
-    private List<PropertyResult> standstills() {
+    /** The message has a place for the configuration's name. */
+    private List<PropertyResult> failuresAt(Goal.Kind kind, Allowance property, String message) {
         return inEachConfiguration(
-                Allowance.NO_STANDSTILL,
-                nearestFirst(goal -> goal.kind() == Goal.Kind.STANDSTILL)
-                        .map(goal -> failureAt(
-                                goal,
-                                configuration(goal.configuration()).location(),
-                                "the line can come to a standstill in %s: it is no deadlock, but whatever switch or anytime transition follows, nothing moves by itself again"
-                                        .formatted(configuration(goal.configuration())
-                                                .name()))));
+                property, nearestFirst(goal -> goal.kind() == kind).map(goal -> {
+                    Configuration configuration = configuration(goal.configuration());
+                    return failureAt(goal, configuration.location(), message.replace("%s", configuration.name()));
+                }));
     }
 
     private List<PropertyResult> keepLosses() {

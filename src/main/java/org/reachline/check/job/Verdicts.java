@@ -60,8 +60,8 @@ final class Verdicts {
         }
     }
 
-    Result.Complete result(JobLabel label, Work work, BuiltInProperties properties) {
-        List<Warning> warnings = Warnings.of(parsed, shares, cycles);
+    Result.Complete result(JobLabel label, Work work, BuiltInProperties properties, TimeLocks timeLocks) {
+        List<Warning> warnings = Warnings.of(parsed, shares, cycles, timeLocks.undecided());
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),
@@ -70,7 +70,7 @@ final class Verdicts {
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),
                 configurations,
-                new PropertyVerdicts(parsed, properties, shares, counterexamples).judge(warnings),
+                new PropertyVerdicts(parsed, properties, shares, counterexamples).judge(warnings, timeLocks),
                 warnings,
                 label.timed(work));
     }

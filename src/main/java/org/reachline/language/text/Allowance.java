@@ -13,15 +13,17 @@ public enum Allowance {
     KEEP_ALL_LOSES_NOTHING,
     NO_INVARIANT_DROPPED,
     EVERY_TARGET_ENTERED,
+    NO_TIME_LOCK,
     DEADLOCK,
     UNCONNECTED_INPUT,
     NEVER_ENTERED,
     NEVER_FIRES,
     SWITCH_ONLY,
-    ZERO_TIME_CYCLE;
+    ZERO_TIME_CYCLE,
+    TIME_LOCK_UNDECIDED;
 
     /** What {@code deny} can name. */
-    static final Set<Allowance> WARNINGS = Sets.immutableEnumSet(EnumSet.range(UNCONNECTED_INPUT, ZERO_TIME_CYCLE));
+    static final Set<Allowance> WARNINGS = Sets.immutableEnumSet(EnumSet.range(UNCONNECTED_INPUT, TIME_LOCK_UNDECIDED));
 
     /** Returns the name that users write and see. */
     public String word() {

@@ -3,6 +3,7 @@ package org.reachline.check.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.local.LocalChecker;
 import org.reachline.language.ModelReader;
@@ -22,6 +24,7 @@ import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.WholeGraph;
 
 /** Holds the built-in properties of random models, in each configuration, to their definitions on the whole graph. */
 final class BuiltInPropertiesTest {
@@ -34,6 +37,7 @@ final class BuiltInPropertiesTest {
     void eachConfigurationHasTheVerdictsOfTheDefinitions(boolean reuse, @TempDir Path data) {
         CheckOptions options = new CheckOptions(reuse, CheckOptions.Method.AUTO, 0, 1_000_000, false, 5_000);
         int withPlannedStandstill = 0;
+        int withTimeLock = 0;
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
             for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
                 String plain = DenseModels.sampleOfWholeLanguage(seed).text();
@@ -57,10 +61,18 @@ final class BuiltInPropertiesTest {
                         .containsAll(graph.configurationsOf(
                                 graph.unplannedStandstills().stream().filter(state -> !graph.isUrgent(state))));
                 assertThat(found.isEmpty()).as("seed %d: %s", seed, text).isEqualTo(expected.isEmpty());
+                Set<String> locked = graph.configurationsOf(graph.timeLocks().stream());
+                assertThat(failing(result, "no_time_lock"))
+                        .as("seed %d: %s", seed, text)
+                        .isEqualTo(locked);
+                assertThat(((Result.Complete) result).properties())
+                        .extracting(PropertyResult::name)
+                        .contains("no_time_lock");
+                withTimeLock += locked.isEmpty() ? 0 : 1;
                 withPlannedStandstill += graph.standstills().equals(graph.unplannedStandstills()) ? 0 : 1;
             }
         }
-        assertThat(withPlannedStandstill).isGreaterThanOrEqualTo(SEEDS / 40);
+        assertThat(List.of(withPlannedStandstill, withTimeLock)).allMatch(models -> models >= SEEDS / 40);
     }
 
     /** Adds a configuration to end in, and perhaps calls the deadlocks of others planned too. */

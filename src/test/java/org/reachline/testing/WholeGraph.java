@@ -1,4 +1,4 @@
-package org.reachline.check.job;
+package org.reachline.testing;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
@@ -22,12 +23,12 @@ import org.reachline.model.State;
 import org.reachline.model.Transition;
 
 /** A small model's graph, on which the built-in properties are read off their definitions. */
-final class WholeGraph {
+public final class WholeGraph {
     private final ParsedModel parsed;
     private final Model model;
     private final Map<State, List<Edge>> edges = new LinkedHashMap<>();
 
-    WholeGraph(ParsedModel parsed) {
+    public WholeGraph(ParsedModel parsed) {
         this.parsed = parsed;
         model = parsed.model();
         Interpreter interpreter = new Interpreter(model);
@@ -41,7 +42,11 @@ final class WholeGraph {
         }
     }
 
-    Set<State> standstills() {
+    public Set<State> states() {
+        return edges.keySet();
+    }
+
+    public Set<State> standstills() {
         Set<State> moving = leastSet((state, set) ->
                 edges.get(state).stream().anyMatch(edge -> set.contains(edge.target()) || fallsDue(state, edge)));
         return Sets.filter(
@@ -51,7 +56,7 @@ final class WholeGraph {
                 .collect(Collectors.toSet());
     }
 
-    Set<State> unplannedStandstills() {
+    public Set<State> unplannedStandstills() {
         Set<State> ending = leastSet((state, set) -> edges.get(state).isEmpty()
                 ? parsed.findingRules()
                         .allows(Allowance.DEADLOCK, configuration(state).name())
@@ -59,14 +64,30 @@ final class WholeGraph {
         return Set.copyOf(Sets.difference(standstills(), ending));
     }
 
-    boolean isUrgent(State state) {
+    public Set<State> timeLocks() {
+        Interpreter interpreter = new Interpreter(model);
+        Set<State> free = leastSet((state, set) -> interpreter.longestWait(state) > 0
+                || isUrgent(state)
+                || allClocksHaveStopped(state)
+                || edges.get(state).stream()
+                        .anyMatch(edge -> edge.move() instanceof Move.Fire && set.contains(edge.target())));
+        return Set.copyOf(Sets.difference(edges.keySet(), free));
+    }
+
+    private boolean allClocksHaveStopped(State state) {
+        long[] stops = configuration(state).clockStops();
+        return IntStream.range(0, stops.length)
+                .allMatch(place -> state.marking()[place] == 0 || state.clocks()[place] == stops[place]);
+    }
+
+    public boolean isUrgent(State state) {
         return model.switches().stream()
                 .anyMatch(change -> change.urgent()
                         && change.source() == state.configuration()
                         && change.guard().holds(state.marking()));
     }
 
-    Set<String> configurationsOf(Stream<State> states) {
+    public Set<String> configurationsOf(Stream<State> states) {
         return states.map(state -> configuration(state).name()).collect(Collectors.toSet());
     }
 

@@ -1,0 +1,122 @@
+package org.reachline.check.job;
+
+import com.google.common.collect.Iterables;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
+import org.reachline.interpreter.StateSearch;
+import org.reachline.interpreter.TimeLockSearch;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+
+/**
+ * What a search of single states finds out about the time locks of a task. It is the same on every machine.
+ *
+ * @param witnesses at most one for each configuration
+ * @param exhaustive whether every state was looked at, so that the other configurations have none
+ */
+record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
+    /** For a task that is small enough to go through. It takes up to a few seconds. */
+    private static final long WORK_OF_ALL_STATES = TimeLockSearch.MOST_WORK / 2;
+
+    private static final long WORK_OF_NEAREST_STATES = 2_000_000;
+    private static final long WORK_OF_WALKS = 40_000_000;
+    private static final long WORK_OF_A_STATE = 4_000_000;
+    private static final int MOVES_OF_A_WALK = 2_000;
+    private static final int MOST_EDGES_OF_A_STATE = 64;
+
+    /** A task is small if it has work for this many edges in each state. */
+    private static final int EDGES_OF_A_STATE = 4;
+
+    static TimeLockSample of(Task task, BigInteger states) {
+        Interpreter interpreter = new Interpreter(task.model());
+        long edgeWork = task.model().configurations().stream()
+                .mapToLong(SearchBudget::edgeWork)
+                .max()
+                .orElseThrow();
+        boolean small = states.compareTo(BigInteger.valueOf(WORK_OF_ALL_STATES / edgeWork / EDGES_OF_A_STATE)) <= 0;
+        Map<Integer, Witness> found = new TreeMap<>();
+        boolean exhaustive = searchNearestFirst(
+                task, interpreter, new SearchBudget(small ? WORK_OF_ALL_STATES : WORK_OF_NEAREST_STATES), found);
+        if (!exhaustive) {
+            walk(task, interpreter, found);
+        }
+        return new TimeLockSample(List.copyOf(found.values()), exhaustive);
+    }
+
+    /** Returns whether it has settled every configuration. */
+    private static boolean searchNearestFirst(
+            Task task, Interpreter interpreter, SearchBudget budget, Map<Integer, Witness> found) {
+        StateSearch search = new StateSearch(task.model(), interpreter, budget);
+        TimeLockSearch locks = new TimeLockSearch(task.model(), interpreter, budget);
+        try {
+            search.run(task.entries(), state -> {
+                if (!found.containsKey(state.configuration()) && locks.isTimeLock(state)) {
+                    found.put(state.configuration(), search.witness(goalAt(state), state));
+                }
+                return found.size() == task.model().configurations().size();
+            });
+            return true;
+        } catch (NoVerdictException overBudget) {
+            return false;
+        }
+    }
+
+    /** No step leaves a time lock, so random walks fall into those that lie deep. */
+    private static void walk(Task task, Interpreter plain, Map<Integer, Witness> found) {
+        SearchBudget budget = new SearchBudget(WORK_OF_WALKS);
+        Interpreter interpreter = plain.within(budget);
+        SplittableRandom random = new SplittableRandom(0);
+        try {
+            for (int entry : Iterables.cycle(task.entries())) {
+                budget.spend(MOVES_OF_A_WALK);
+                List<Move> moves = new ArrayList<>();
+                State state = State.declared(task.model(), entry);
+                while (moves.size() < MOVES_OF_A_WALK) {
+                    if (!found.containsKey(state.configuration())
+                            && isPlainlyLocked(state, task.model(), plain, budget)) {
+                        found.put(state.configuration(), new Witness(goalAt(state), entry, List.copyOf(moves)));
+                    }
+                    List<Edge> edges = interpreter.firstEdges(state, MOST_EDGES_OF_A_STATE);
+                    edges.removeIf(Edge::leadsOutside);
+                    if (edges.isEmpty()) {
+                        break;
+                    }
+                    Edge edge = edges.get(random.nextInt(edges.size()));
+                    moves.add(edge.move());
+                    state = edge.target();
+                }
+            }
+        } catch (NoVerdictException overBudget) {
+            // What was found until then still holds.
+        }
+    }
+
+    /** Gives up on a hard state, since one of the next may be easier. */
+    private static boolean isPlainlyLocked(State state, Model model, Interpreter interpreter, SearchBudget total) {
+        SearchBudget budget = new SearchBudget(WORK_OF_A_STATE);
+        boolean locked;
+        try {
+            locked = new TimeLockSearch(model, interpreter, budget).isTimeLock(state);
+        } catch (NoVerdictException overBudget) {
+            locked = false;
+        }
+        total.spend(WORK_OF_A_STATE - budget.workLeft());
+        return locked;
+    }
+
+    private static Goal goalAt(State state) {
+        return new Goal(Goal.Kind.TIME_LOCK, state.configuration(), 0);
+    }
+}

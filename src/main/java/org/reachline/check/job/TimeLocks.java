@@ -1,0 +1,88 @@
+package org.reachline.check.job;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.text.Allowance;
+import org.reachline.model.Configuration;
+import org.reachline.task.Share;
+import org.reachline.task.Witness;
+import org.reachline.warning.TimeLockProof;
+
+/**
+ * What a complete check knows of its time locks. No engine looks for them. A configuration has none if {@link
+ * TimeLockProof} says so. Otherwise its part is searched state by state, which settles it only if the part is small or a
+ * time lock turns up.
+ *
+ * @param witnesses at most one for each configuration, from its part's entries
+ * @param undecided the entered configurations in which one was neither found nor ruled out, ascending
+ */
+record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
+    private static final long REMEMBERED_BYTES = 8 << 20;
+    private static final int BYTES_OF_A_MOVE = 100;
+
+    /** Revisions share most of their parts, so the process remembers what it found in each canonical task. */
+    private static final Cache<ByteBuffer, TimeLockSample> SAMPLES = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(REMEMBERED_BYTES)
+            .<ByteBuffer, TimeLockSample>weigher((task, sample) -> task.capacity()
+                    + sample.witnesses().stream()
+                            .mapToInt(
+                                    witness -> BYTES_OF_A_MOVE * witness.moves().size())
+                            .sum())
+            .build();
+
+    /** The answers cover the model's graph. */
+    static TimeLocks in(ParsedModel parsed, List<PartAnswer> answers) {
+        List<Witness> witnesses = new ArrayList<>();
+        SortedSet<Integer> undecided = new TreeSet<>();
+        TraceBudget traces = new TraceBudget(Witness.MAX_MOVES);
+        for (PartAnswer answer : answers) {
+            Set<Integer> open = answer.shares().entrySet().stream()
+                    .filter(share -> needsSearch(parsed, share.getKey(), share.getValue()))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toCollection(HashSet::new));
+            if (!open.isEmpty()) {
+                TimeLockSample sample = sample(answer);
+                for (Witness witness :
+                        answer.part().lift(sample.witnesses(), traces).witnesses()) {
+                    if (open.remove(witness.goal().configuration())) {
+                        witnesses.add(witness);
+                    }
+                }
+                undecided.addAll(sample.exhaustive() ? Set.of() : open);
+            }
+        }
+        return new TimeLocks(witnesses, List.copyOf(undecided));
+    }
+
+    private static boolean needsSearch(ParsedModel parsed, int configuration, Share share) {
+        Configuration net = parsed.model().configurations().get(configuration);
+        return share.states().signum() > 0
+                && !parsed.findingRules().allows(Allowance.NO_TIME_LOCK, net.name())
+                && !TimeLockProof.succeeds(net, parsed.model().rules(), share.neverFired());
+    }
+
+    private static TimeLockSample sample(PartAnswer answer) {
+        byte[] task = answer.part().canonical().bytes();
+        TimeLockSample sample = SAMPLES.getIfPresent(ByteBuffer.wrap(task));
+        if (sample == null) {
+            BigInteger states =
+                    answer.shares().values().stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add);
+            sample = TimeLockSample.of(CanonicalTask.decode(task), states);
+            SAMPLES.put(ByteBuffer.wrap(task), sample);
+        }
+        return sample;
+    }
+}

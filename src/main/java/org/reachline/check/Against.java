@@ -15,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.language.Edits;
 import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.language.Sources;
 import org.reachline.warning.Warning;
 
@@ -27,6 +28,7 @@ import org.reachline.warning.Warning;
  * @param fixed the old model's findings that the revision is known not to have
  * @param unchecked the old model's findings that the result says nothing about
  * @param newWarnings the warnings that the old model is not known to have, each with only its new subjects
+ * @param weakened where the revision asks less of itself, in words
  * @param error says why the old model has no verdict, so that a finding may be older than it looks
  */
 @JsonPropertyOrder({"modules", "edits", "new", "known", "fixed"})
@@ -38,6 +40,7 @@ public record Against(
         List<String> fixed,
         List<String> unchecked,
         List<Warning> newWarnings,
+        List<String> weakened,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     /** Whether the revision has broken anything. */
     public enum Verdict {
@@ -47,10 +50,11 @@ public record Against(
         UNSURE
     }
 
-    /** Results that an earlier release stored lack the last two lists. */
+    /** Results that an earlier release stored lack the last three lists. */
     public Against {
         unchecked = Objects.requireNonNullElse(unchecked, List.of());
         newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
+        weakened = Objects.requireNonNullElse(weakened, List.of());
     }
 
     /** Returns what the comparison shows, given the status of its result. */
@@ -79,9 +83,16 @@ public record Against(
         Set<Finding> now = Set.copyOf(Findings.of(result));
         Set<Finding> before = Set.copyOf(Findings.of(old));
         Set<Finding> gone = Sets.difference(before, now);
-        Set<Finding> fixed = result instanceof Result.Complete complete
-                ? Set.copyOf(Sets.filter(gone, new Coverage(complete, old, () -> ModelReader.parse(sources))::rulesOut))
-                : Set.of();
+        Set<Finding> fixed = Set.of();
+        List<String> weakened = List.of();
+        if (result instanceof Result.Complete complete) {
+            ParsedModel revised = ModelReader.parse(sources);
+            fixed = Set.copyOf(Sets.filter(gone, new Coverage(complete, old, revised)::rulesOut));
+            if (old instanceof Result.Complete earlier) {
+                ParsedModel oldModel = ModelReader.parse(requireNonNull(sources.against()));
+                weakened = Weakenings.between(oldModel, earlier.entered(), revised, complete.entered());
+            }
+        }
         Edits edits = old.status() == Status.INVALID
                 ? new Edits(List.of(), List.of())
                 : Edits.between(requireNonNull(sources.against()), sources);
@@ -93,6 +104,7 @@ public record Against(
                 names(fixed),
                 names(Sets.difference(gone, fixed)),
                 newAmong(warnings(result), warnings(old)),
+                weakened,
                 old instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null);
         return against.addedTo(result);
     }

@@ -2,32 +2,28 @@ package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 
-/** Tells which absent findings a complete result rules out. The others it says nothing about. Not thread-safe. */
+/** Tells which absent findings a complete result rules out. The others it says nothing about. */
 final class Coverage {
     private final Map<String, ConfigurationResult> configurations;
     private final Map<String, PropertyResult> properties;
     private final boolean entersAllOfOld;
-    private final Supplier<ParsedModel> parsed;
-    private final Supplier<Map<String, Configuration>> nets;
+    private final ParsedModel parsed;
+    private final Map<String, Configuration> nets;
 
-    /** The model is read only if a finding has gone. */
-    Coverage(Result.Complete result, Result old, Supplier<ParsedModel> model) {
+    Coverage(Result.Complete result, Result old, ParsedModel parsed) {
         configurations = Maps.uniqueIndex(result.configurations(), ConfigurationResult::name);
         properties = Maps.uniqueIndex(result.properties(), PropertyResult::name);
-        entersAllOfOld = old instanceof Result.Complete earlier
-                && earlier.configurations().stream()
-                        .allMatch(one -> one.states().signum() == 0 || enters(one.name()));
-        parsed = Suppliers.memoize(model::get);
-        nets = Suppliers.memoize(() -> Maps.uniqueIndex(parsed.get().model().configurations(), Configuration::name));
+        entersAllOfOld =
+                old instanceof Result.Complete earlier && result.entered().containsAll(earlier.entered());
+        this.parsed = parsed;
+        nets = Maps.uniqueIndex(parsed.model().configurations(), Configuration::name);
     }
 
     boolean rulesOut(Finding absent) {
@@ -43,7 +39,7 @@ final class Coverage {
             case DEADLOCK -> enters(where) && !configuration.deadlock();
             case INVARIANT ->
                 enters(where)
-                        && requireNonNull(nets.get().get(where)).invariants().stream()
+                        && requireNonNull(nets.get(where)).invariants().stream()
                                 .anyMatch(invariant -> invariant.name().equals(absent.rule()));
             case PROPERTY -> judges(Allowance.named(absent.rule()).orElseThrow(), where);
         };
@@ -51,7 +47,7 @@ final class Coverage {
 
     private boolean judges(Allowance property, String configuration) {
         PropertyResult verdict = properties.get(property.word());
-        if (verdict == null || parsed.get().findingRules().allows(property, configuration)) {
+        if (verdict == null || parsed.findingRules().allows(property, configuration)) {
             return false;
         }
         return switch (property) {
@@ -65,14 +61,13 @@ final class Coverage {
     }
 
     private boolean isWaivedAnywhere(String rule) {
-        return parsed.get()
-                .findingRules()
+        return parsed.findingRules()
                 .waivedIn()
                 .containsKey(Allowance.named(rule).orElseThrow());
     }
 
     private boolean hasUrgentSwitch(String configuration) {
-        Model model = parsed.get().model();
+        Model model = parsed.model();
         return model.switches().stream()
                 .anyMatch(change -> change.urgent()
                         && model.configurations().get(change.source()).name().equals(configuration));

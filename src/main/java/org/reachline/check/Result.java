@@ -9,6 +9,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.task.Progress;
@@ -93,6 +95,14 @@ public sealed interface Result {
                             configurations.stream().flatMap(configuration -> configuration.counterexamples().stream()),
                             propertyFailures().flatMap(failure -> Stream.ofNullable(failure.counterexample())))
                     .toList();
+        }
+
+        /** Returns the names of the configurations that have a state. */
+        Set<String> entered() {
+            return configurations.stream()
+                    .filter(one -> one.states().signum() > 0)
+                    .map(ConfigurationResult::name)
+                    .collect(Collectors.toSet());
         }
 
         public Stream<PropertyResult> propertyFailures() {

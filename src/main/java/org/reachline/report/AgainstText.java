@@ -21,7 +21,7 @@ public final class AgainstText {
     public static Optional<String> news(Result result) {
         return Optional.ofNullable(result.against())
                 .filter(against -> against.verdict(result.status()) != Against.Verdict.NOTHING_NEW
-                        || !against.newWarnings().isEmpty())
+                        || remarks(against).isPresent())
                 .map(against -> Printable.line(result.model() + ": " + verdict(against, result.status())));
     }
 
@@ -30,11 +30,20 @@ public final class AgainstText {
             case NEW -> "NEW: " + Words.some(against.fresh());
             case UNSURE -> "UNSURE: " + doubt(against, status);
             case NOTHING_NEW ->
-                against.newWarnings().isEmpty()
-                        ? "nothing new"
-                        : "no new finding, but "
-                                + Words.count(against.newWarnings().size(), "NEW warning");
+                remarks(against).map("no new finding, but "::concat).orElse("nothing new");
         };
+    }
+
+    /** Returns what is worth a look although it is no finding. */
+    private static Optional<String> remarks(Against against) {
+        List<String> remarks = new ArrayList<>();
+        if (!against.newWarnings().isEmpty()) {
+            remarks.add(Words.count(against.newWarnings().size(), "NEW warning"));
+        }
+        if (!against.weakened().isEmpty()) {
+            remarks.add("it CHECKS LESS");
+        }
+        return remarks.stream().reduce((first, second) -> first + ", and " + second);
     }
 
     private static String doubt(Against against, Status status) {
@@ -48,7 +57,7 @@ public final class AgainstText {
         };
     }
 
-    /** Returns what was edited, fixed and left unchecked, and the new warnings. */
+    /** Returns what was edited, fixed, left unchecked and weakened, and the new warnings. */
     static List<String> details(Against against) {
         List<String> lines = new ArrayList<>();
         if (against.error() != null) {
@@ -67,6 +76,10 @@ public final class AgainstText {
         if (!against.unchecked().isEmpty()) {
             lines.add("Unchecked, so not known to be fixed: " + Words.some(against.unchecked()));
         }
+        if (!against.weakened().isEmpty()) {
+            lines.add("Checks less:");
+        }
+        against.weakened().forEach(line -> lines.add("  " + line));
         if (!against.newWarnings().isEmpty()) {
             lines.add("New warnings:");
         }

@@ -5,13 +5,13 @@ import java.util.Collection;
 import java.util.List;
 
 /** Phrases that messages share. */
-final class Phrases {
+public final class Phrases {
     private static final int MOST_ITEMS = 4;
 
     private Phrases() {}
 
     /** Writes "a, b and c", or "a, b, c and 7 more" for a long list. The list must not be empty. */
-    static String list(Collection<String> items, String conjunction) {
+    public static String list(Collection<String> items, String conjunction) {
         List<String> shown = new ArrayList<>(items);
         if (shown.size() > MOST_ITEMS) {
             shown.subList(MOST_ITEMS - 1, shown.size()).clear();

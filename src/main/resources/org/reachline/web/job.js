@@ -78,6 +78,7 @@ function comparison(job, result) {
   const entries = [
     ["Unsure", unsure && element("span", { className: "doubt violated" }, unsure)],
     [against.error ? "Perhaps new" : "New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : nothing],
+    ["Checks less", against.weakened?.length && list(against.weakened)],
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
     ["Edited", list(against.edits.length ? against.edits : ["nothing that changes the meaning"])],
     ["Fixed", against.fixed.join(", ")],

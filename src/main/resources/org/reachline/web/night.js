@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { count, element, number, redraw, rowHeading, table, tile } from "./dom.js";
 import { filterControls, findJobs } from "./filters.js";
 import { legend, matrix, revisionLink } from "./matrix.js";
-import { doubt, standing } from "./standing.js";
+import { doubt, remark, standing } from "./standing.js";
 import { findingLinks, isPending } from "./verdicts.js";
 
 const MOST_LINKS = 3;
@@ -64,7 +64,7 @@ export function nightView(root, filters) {
       ],
     );
     unsure.show([...having("unsure"), ...having("warned")], (job) =>
-      element("a", { href: jobAddress(job.job) }, doubt(job) || newWarnings(job.against)),
+      element("a", { href: jobAddress(job.job) }, doubt(job) || remark(job.against)),
     );
     const empty = filtered ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
     redraw(grid, jobs.length ? matrix(jobs) : element("p", {}, empty));
@@ -94,7 +94,7 @@ function progress(jobs, { nodes, lost }) {
       compared ? trouble("new", "with new findings", "deadlock") : trouble("uncompared", "with findings", "deadlock"),
       trouble("unanswered", "without a verdict", "violated"),
       ifAny("unsure", "unsure", "violated"),
-      ifAny("warned", "with new warnings", "violated"),
+      ifAny("warned", "with new warnings or fewer checks", "violated"),
       compared ? ifAny("uncompared", "with findings, not compared", "known") : "",
       tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
       tile(number(total("running")), "running"),
@@ -125,8 +125,4 @@ function troubleList(title, className, column) {
     redraw(box, jobs.length ? table(className, ["Revision", "Owner", column, "Edited"], rows) : "");
   }
   return { node, show };
-}
-
-function newWarnings({ new_warnings: [first, ...rest] }) {
-  return `new warning: ${first.message}${rest.length ? `, and ${number(rest.length)} more` : ""}`;
 }

@@ -10,7 +10,7 @@ export function standing(job) {
   if (!against) return status === "stopped" || hasFindings(job) ? "uncompared" : "fine";
   if (doubt(job)) return "unsure";
   if (against.new.length) return "new";
-  return against.new_warnings?.length ? "warned" : "fine";
+  return remark(against) ? "warned" : "fine";
 }
 
 export function hasFindings(job) {
@@ -19,6 +19,12 @@ export function hasFindings(job) {
 
 export function needsAttention(job) {
   return !isPending(job) && standing(job) !== "fine";
+}
+
+// Says what is worth a look although it is no finding, if anything.
+export function remark({ weakened = [], new_warnings = [] }) {
+  const remarks = [...weakened, ...new_warnings.map(({ message }) => `new warning: ${message}`)];
+  return remarks.length > 1 ? `${remarks[0]}, and ${count(remarks.length - 1, "other remark")}` : remarks[0];
 }
 
 // Says why a comparison cannot tell whether the revision broke anything, if it cannot.

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +127,28 @@ final class ComparisonTest {
                         .newWarnings())
                 .flatExtracting(Warning::subjects)
                 .containsExactly(new Warning.Subject("o.last", "A"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "invariant one : m.a or m.b, '', invariant one is gone in A",
+        "m.a or m.b, m.a or not m.a, invariant one is changed in A",
+        "deny never_fires, '', never_fires is no longer denied in A and B",
+        "deny never_fires, deny never_fires allow deadlock in B, deadlock is now allowed in B",
+        "switch go : A -> B, allow never_entered in B, nothing is checked any more in B",
+        "one : m.a or m.b, other : m.b or m.a,"
+    })
+    void aRevisionThatAsksLessOfItselfIsNotCalledFine(String from, String to, String remark) throws IOException {
+        String old = PARTS + """
+                configuration A { instance m : Belt  invariant one : m.a or m.b }
+                configuration B { instance m : Belt }
+                switch go : A -> B  deny never_fires
+                """;
+
+        assertThat(compare(old, old.replace(from, to)).weakened())
+                .isEqualTo(Stream.ofNullable(remark).toList());
+        assertThat(check(old, old.replace(from, to)).expect(0).out())
+                .contains(remark == null ? "nothing new" : "no new finding, but it CHECKS LESS");
     }
 
     @Test

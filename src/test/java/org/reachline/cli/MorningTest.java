@@ -113,6 +113,7 @@ class MorningTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        List.of(),
                         null));
     }
 

@@ -1,0 +1,118 @@
+package org.reachline.check;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.text.Allowance;
+import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
+import org.reachline.model.Invariant;
+import org.reachline.warning.Phrases;
+
+/**
+ * Says in words where a revision asks less of itself than an old model did. It may then have no new finding only because
+ * nothing looks for it.
+ */
+final class Weakenings {
+    private static final int MOST_LINES = 40;
+
+    private final ParsedModel old;
+    private final ParsedModel revised;
+
+    /** The configurations of each statement. */
+    private final SetMultimap<String, String> found = LinkedHashMultimap.create();
+
+    private Weakenings(ParsedModel old, ParsedModel revised) {
+        this.old = old;
+        this.revised = revised;
+    }
+
+    /** Only the configurations that the old model enters count. */
+    static List<String> between(ParsedModel old, Set<String> oldEntered, ParsedModel revised, Set<String> entered) {
+        Weakenings weakenings = new Weakenings(old, revised);
+        Map<String, Configuration> nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
+        for (Configuration before : old.model().configurations()) {
+            if (oldEntered.contains(before.name())) {
+                if (entered.contains(before.name())) {
+                    weakenings.compareInvariants(before, requireNonNull(nets.get(before.name())));
+                    weakenings.compareRules(before.name());
+                } else {
+                    weakenings.found.put("nothing is checked any more", before.name());
+                }
+            }
+        }
+        return weakenings.lines();
+    }
+
+    /** An invariant stays if another says the same of places with the same names, or of renamed ones. */
+    private void compareInvariants(Configuration before, Configuration after) {
+        Set<String> names = new HashSet<>();
+        Set<Formula> formulas = new HashSet<>();
+        Set<String> spelled = new HashSet<>();
+        for (Invariant invariant : after.invariants()) {
+            names.add(invariant.name());
+            formulas.add(invariant.formula());
+            spelled.add(spell(invariant.formula(), after));
+        }
+        boolean samePlaces = before.places().size() == after.places().size();
+        for (Invariant invariant : before.invariants()) {
+            if (!spelled.contains(spell(invariant.formula(), before))
+                    && !(samePlaces && formulas.contains(invariant.formula()))) {
+                found.put(
+                        "invariant " + invariant.name()
+                                + (names.contains(invariant.name()) ? " is changed" : " is gone"),
+                        before.name());
+            }
+        }
+    }
+
+    private void compareRules(String configuration) {
+        for (Allowance what : Allowance.values()) {
+            if (!old.findingRules().allows(what, configuration)) {
+                if (revised.findingRules().allows(what, configuration)) {
+                    found.put(what.word() + " is now allowed", configuration);
+                } else if (old.findingRules().denied().contains(what)
+                        && !revised.findingRules().denied().contains(what)) {
+                    found.put(what.word() + " is no longer denied", configuration);
+                }
+            }
+        }
+    }
+
+    private List<String> lines() {
+        Stream<String> lines = found.asMap().entrySet().stream()
+                .limit(MOST_LINES)
+                .map(entry -> entry.getKey() + " in " + Phrases.list(entry.getValue(), "and"));
+        int rest = found.keySet().size() - MOST_LINES;
+        return Stream.concat(lines, rest > 0 ? Stream.of("and " + rest + " more") : Stream.empty())
+                .toList();
+    }
+
+    /** The order of operands does not show. */
+    private static String spell(Formula formula, Configuration net) {
+        return switch (formula) {
+            case Formula.Not(Formula operand) -> "not " + spell(operand, net);
+            case Formula.And(List<Formula> operands) -> sorted(operands.stream().map(one -> spell(one, net)), " and ");
+            case Formula.Or(List<Formula> operands) -> sorted(operands.stream().map(one -> spell(one, net)), " or ");
+            case Formula.Comparison(Formula.Sum left, Formula.Relation relation, Formula.Sum right) ->
+                spell(left, net) + relation + spell(right, net);
+        };
+    }
+
+    private static String spell(Formula.Sum sum, Configuration net) {
+        return sorted(sum.places().stream().map(place -> net.places().get(place).name()), " + ") + sum.constant();
+    }
+
+    private static String sorted(Stream<String> operands, String operator) {
+        return operands.sorted().collect(Collectors.joining(operator, "(", ")"));
+    }
+}

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -57,7 +56,7 @@ final class PlannedEnds {
     private final Set<Integer> mayEnd = new HashSet<>();
 
     private final SearchBudget budget = new SearchBudget(WORK);
-    private final Map<Witness, Optional<Witness>> judged = new IdentityHashMap<>();
+    private final IdentityHashMap<Witness, Optional<Witness>> judged = new IdentityHashMap<>();
 
     PlannedEnds(Model model, FindingRules rules) {
         this.model = model;

@@ -15,15 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a user gets for a loop that takes no time, in a small model and in one that is too large to go through. */
 final class TimeLockTest {
-    /** With 30 lamps it has over 1e9 states. */
-    private static final String CELL = """
-            module Lamp { place dark = 1, lit  anytime transition light : dark -> lit }
-            module Press { output condition down = low  place high = 1, low
-              transition fall : high[5, inf] -> low  transition rise : low[5, inf] -> high }
-            module Monitor { input condition down  place a = 1, b  %s }
-            configuration Cell { instance press : Press  instance monitor : Monitor  connect press.down -> monitor.down  %s }
-            """;
-
     private static final String FORGOTTEN_GUARD = "transition seen : a -> b when down  transition gone : b -> a";
 
     @TempDir
@@ -72,11 +63,19 @@ final class TimeLockTest {
         check(leavable, 30, "deny time_lock_undecided", "--json").expect(1);
     }
 
+    /** With 30 lamps the model has over 1e9 states. */
     private Run check(String monitor, int lamps, String rule, String option) throws IOException {
         String instances = IntStream.range(0, lamps)
                 .mapToObj("instance l%d : Lamp "::formatted)
                 .collect(Collectors.joining());
-        Path model = Files.writeString(folder.resolve("model.tnces"), CELL.formatted(monitor, instances) + rule);
+        String text = """
+            module Lamp { place dark = 1, lit  anytime transition light : dark -> lit }
+            module Press { output condition down = low  place high = 1, low
+              transition fall : high[5, inf] -> low  transition rise : low[5, inf] -> high }
+            module Monitor { input condition down  place a = 1, b  %s }
+            configuration Cell { instance press : Press  instance monitor : Monitor  connect press.down -> monitor.down  %s }
+            """.formatted(monitor, instances);
+        Path model = Files.writeString(folder.resolve("model.tnces"), text + rule);
         return Run.of("check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), option, model);
     }
 }

@@ -2,19 +2,18 @@ package org.reachline.symbolic;
 
 import static org.reachline.clocks.Sets.INFINITY;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
+import org.reachline.clocks.Prefetch;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.Net;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.symbolic.marking.Words;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -30,8 +29,10 @@ final class ClockEffects {
     private static final int EAGER = 0;
     private static final int LINGERS = 1;
     private static final int NEVER_DUE = 2;
-    private static final int BYTES_PER_SITUATION = 200;
-    private static final int BYTES_PER_ACTION = 16;
+    private static final int KEY_WORDS = 3;
+
+    /** Stands for the effect in the key of a timing. */
+    private static final int NO_EFFECT = 0;
 
     private final ClockSets sets;
     private final Layouts layouts;
@@ -40,10 +41,14 @@ final class ClockEffects {
     private final MemoryAccount memory;
     private final Instances<Timing> timings;
     private final Instances<Action> actions;
-    private final Long2ObjectOpenHashMap<Situation> situations = new Long2ObjectOpenHashMap<>();
 
-    /** What is known for one layout and one shape, with the actions by their effects. */
-    private record Situation(Timing timing, Int2ObjectMap<Action> actions) {}
+    /** The number of the action or timing for a layout, a shape and an effect. */
+    private final KeyTable numbers;
+
+    private final int[] key = new int[KEY_WORDS];
+    private final int[] found = new int[Prefetch.AT_ONCE];
+    private final TablePrefetch tablePrefetch = new TablePrefetch();
+    private final Prefetch prefetch = new Prefetch();
 
     /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link Action#RESET}. */
     record Targets(long[] stops, int[] places) {}
@@ -57,38 +62,69 @@ final class ClockEffects {
         this.codec = codec;
         this.effects = effects;
         this.memory = memory;
+        numbers = new KeyTable(KEY_WORDS, 1, memory);
         timings = new Instances<>(memory);
         actions = new Instances<>(memory);
     }
 
     Timing timing(int layout, Shape shape) {
-        return situation(layout, shape).timing();
+        int known = numbers.value(find(layout, shape.id, NO_EFFECT));
+        if (known != 0) {
+            return timings.get(known);
+        }
+        Timing timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
+        numbers.add(find(layout, shape.id, NO_EFFECT), key, 0, timing.id);
+        return timing;
     }
 
     Action action(int layout, Shape shape, int effect) {
-        Situation situation = situation(layout, shape);
-        Action known = situation.actions().get(effect);
-        if (known == null) {
-            memory.take(BYTES_PER_ACTION);
-            Effect wanted = effects.get(effect);
-            known = wanted.kind() == Effect.Kind.SWITCH
-                    ? ofSwitch(situation.timing(), shape, wanted)
-                    : ofStep(situation.timing(), shape, wanted);
-            situation.actions().put(effect, known);
-        }
-        return known;
+        int known = numbers.value(find(layout, shape.id, effect));
+        return known != 0 ? actions.get(known) : addAction(layout, shape, effect);
     }
 
-    private Situation situation(int layout, Shape shape) {
-        long key = (long) layout << Integer.SIZE | shape.id;
-        Situation known = situations.get(key);
-        if (known == null) {
-            memory.take(BYTES_PER_SITUATION);
-            Timing timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
-            known = new Situation(timing, new Int2ObjectOpenHashMap<>(4));
-            situations.put(key, known);
+    /** Fetches what {@link #action} will read for some moves. See {@link Prefetch}. */
+    void prefetch(StateSets from, Moves moves, int[] indexes, int count) {
+        for (int index = 0; index < count; index++) {
+            writeKey(from, moves, indexes[index]);
+            tablePrefetch.set(index, numbers, Words.hash(key, 0, KEY_WORDS));
         }
-        return known;
+        tablePrefetch.fetch(count);
+        int known = 0;
+        for (int index = 0; index < count; index++) {
+            writeKey(from, moves, indexes[index]);
+            found[known] = numbers.value(numbers.find(key, 0));
+            known += -found[known] >>> 31;
+        }
+        int read = 0;
+        for (int index = 0; index < known; index++) {
+            Action action = actions.get(found[index]);
+            read += action.timing.id + action.normalisation.joined();
+        }
+        prefetch.use(read);
+    }
+
+    private void writeKey(StateSets from, Moves moves, int move) {
+        writeKey(sets.labelOf(from.sets[moves.sources[move]]), from.shapeIds[moves.sources[move]], moves.effects[move]);
+    }
+
+    private void writeKey(int layout, int shape, int effect) {
+        key[0] = layout;
+        key[1] = shape;
+        key[2] = effect;
+    }
+
+    private int find(int layout, int shape, int effect) {
+        writeKey(layout, shape, effect);
+        return numbers.find(key, 0);
+    }
+
+    private Action addAction(int layout, Shape shape, int effect) {
+        Effect wanted = effects.get(effect);
+        Action action = wanted.kind() == Effect.Kind.SWITCH
+                ? ofSwitch(timing(layout, shape), shape, wanted)
+                : ofStep(timing(layout, shape), shape, wanted);
+        numbers.add(find(layout, shape.id, effect), key, 0, actions.lastId());
+        return action;
     }
 
     /** Returns the timing under which no time passes. */

@@ -92,7 +92,7 @@ final class ConcurrentStarts {
             Start longer = with(start, possible.getInt(index));
             if (longer.tree() != IMPOSSIBLE
                     && (next == 0 || longer.test() == start.test() || images.passes(from, source, longer.test()))) {
-                if ((tables.leafOf(longer.tree(), from, source) & DecisionTrees.HAS_STEPS) == 0) {
+                if (!DecisionTrees.hasSteps(tables.leafOf(longer.tree(), from, source))) {
                     tokensMattered = true;
                 } else {
                     listed.add(longer.tree());

@@ -9,16 +9,15 @@ import org.reachline.task.MemoryAccount;
  * it at a time.
  *
  * <p>A node is a question and then a <i>branch</i> for each answer. A branch is a leaf itself, or refers to a node. Its
- * high half has the leaf's bits, and its low half two flags under the index of the first step or of the node. A tree is
+ * high half has the leaf's bits, and its low half a flag under the index of the first step or of the node. That half is -1 in a leaf without steps. A tree is
  * named by its first node, which asks nothing.
  */
 final class DecisionTrees {
     /** The branch, and the node, of what has not been learnt. */
     static final int UNKNOWN = 0;
 
-    static final int HAS_STEPS = 1;
-    static final int IS_LEAF = 2;
-    static final int FLAG_BITS = 2;
+    static final int IS_LEAF = 1;
+    static final int FLAG_BITS = 1;
 
     /** The field's mask in the high half, and its first bit within the marking in the low half. */
     static final int FIELD = 0;
@@ -44,9 +43,11 @@ final class DecisionTrees {
 
     static long leaf(int bits, int firstStep) {
         return (long) bits << Integer.SIZE
-                | firstStep << FLAG_BITS
-                | IS_LEAF
-                | (firstStep == Steps.NONE ? 0 : HAS_STEPS);
+                | Integer.toUnsignedLong(firstStep == Steps.NONE ? -1 : firstStep << FLAG_BITS | IS_LEAF);
+    }
+
+    static boolean hasSteps(long leaf) {
+        return (int) leaf >= 0;
     }
 
     /** Returns a branch's node, or its first step. */

@@ -6,6 +6,7 @@ import static org.reachline.symbolic.ShapeMemo.NUMBER;
 import static org.reachline.symbolic.ShapeMemo.UNKNOWN;
 
 import org.reachline.clocks.ClockSets;
+import org.reachline.clocks.Prefetch;
 
 /**
  * What moves do to the sets of their sources: their images, how many edges they have, and which states have none. Markings
@@ -23,7 +24,7 @@ final class Images {
     private final ShapeMemo images;
     private final ShapeMemo counts;
     private final MemoPolicy policy;
-    private final int[] countRecords = new int[StateSets.CAPACITY];
+    private final int[] unknown = new int[Prefetch.AT_ONCE];
     private int computed;
 
     Images(LabelledSets labelled) {
@@ -40,33 +41,46 @@ final class Images {
     void find(StateSets from, Moves moves) {
         images.findRecords(from, from.records);
         computed = 0;
-        int kept = 0;
-        for (int move = 0; move < moves.size; move++) {
-            int source = moves.sources[move];
-            int effect = moves.effects[move];
-            int image = images.get(from.records[source], effect);
-            if (image == UNKNOWN) {
-                image = image(from, source, effect);
+        for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
+            int count = recall(images, from, moves, start, 0);
+            for (int index = 0; index < count; index++) {
+                int move = unknown[index];
+                moves.images[move] = image(from, moves.sources[move], moves.effects[move]);
             }
-            moves.set(kept, source, effect, moves.changes[move]);
-            moves.images[kept] = image;
-            kept += -image >>> 31;
         }
         policy.record(moves.size, computed);
-        moves.size = kept;
+        moves.dropEmpty();
     }
 
     /** Counts the edges of some moves. */
-    void countEdges(StateSets from, Moves moves, SetGraph.EdgeCounts sink) {
-        counts.findRecords(from, countRecords);
-        for (int move = 0; move < moves.size; move++) {
-            int source = moves.sources[move];
-            long edges = counts.get(countRecords[source], moves.effects[move] | NUMBER);
-            if (edges == UNKNOWN) {
-                edges = edges(from, source, moves.effects[move]);
+    void countEdges(StateSets from, Moves moves) {
+        counts.findRecords(from, from.records);
+        for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
+            int count = recall(counts, from, moves, start, NUMBER);
+            for (int move = start; move < Math.min(moves.size, start + Prefetch.AT_ONCE); move++) {
+                moves.edges[move] = moves.images[move];
             }
-            sink.add(from.shapes[source].configuration, moves.step(move), edges);
+            for (int index = 0; index < count; index++) {
+                int move = unknown[index];
+                moves.edges[move] = edges(from, moves.sources[move], moves.effects[move]);
+            }
         }
+    }
+
+    /** Puts a memo's answers for some moves from one on into their images. Returns how many it lists as {@link #unknown}. */
+    private int recall(ShapeMemo memo, StateSets from, Moves moves, int start, int topicFlag) {
+        int count = 0;
+        for (int move = start, end = Math.min(moves.size, start + Prefetch.AT_ONCE); move < end; move++) {
+            int answer = memo.get(from.records[moves.sources[move]], moves.effects[move] | topicFlag);
+            moves.images[move] = answer;
+            if (answer == UNKNOWN) {
+                unknown[count++] = move;
+            }
+        }
+        if (count > 1) {
+            actions.prefetch(from, moves, unknown, count);
+        }
+        return count;
     }
 
     /** Whether a source passes a moment in the guard of an effect that is a test. */
@@ -126,9 +140,8 @@ final class Images {
         if (image == UNKNOWN) {
             computed++;
             image = sets.intern(computeImage(from, source, effect));
-            record = images.put(record, set, shape.id, effect, image);
+            images.put(record, set, shape.id, effect, image);
         }
-        from.records[source] = record;
         return image;
     }
 

@@ -13,7 +13,6 @@ import org.reachline.task.MemoryAccount;
  * its value follows. Slots change whenever a key is added.
  */
 public final class KeyTable {
-    private static final int CELLS_PER_LINE = 16;
     private static final int FEWEST_SLOTS = 8;
 
     /** A small table stays emptier, so that most searches end at their first slot. */
@@ -44,14 +43,12 @@ public final class KeyTable {
     }
 
     /** Returns the slot at which the search for a key with this {@link Words#hash hash} begins. */
-    private int home(long hash) {
+    int home(long hash) {
         return (int) ((hash * seed >>> Integer.SIZE) * slots >>> Integer.SIZE) * (words + 1);
     }
 
-    /** Reads the two cache lines in which a search mostly ends, for a {@link org.reachline.clocks.Prefetch}. */
-    public int touch(long hash) {
-        int slot = home(hash);
-        return cells[slot] + cells[Math.min(slot + CELLS_PER_LINE, cells.length - 1)];
+    int lastCell() {
+        return slots * (words + 1) - 1;
     }
 
     /** Returns the slot of the key whose words begin at {@code at}, or the free one where it belongs. */
@@ -87,7 +84,7 @@ public final class KeyTable {
         Words.copy(keys, at, cells, slot, words);
         setValue(slot, value);
         if (++size > mostSize) {
-            rebuild(slots + (long) (isMemoryShort() ? slots / 4 : slots));
+            rebuild(slots + (long) (canAllDouble() ? slots : slots / 3));
         }
     }
 
@@ -121,9 +118,9 @@ public final class KeyTable {
         rebuild(FEWEST_SLOTS + 3L * size / 2);
     }
 
-    /** Doubling moves each key less often, but leaves more room unused. It stops while all tables could still double. */
-    private boolean isMemoryShort() {
-        return memory.roomBytes() < 2 * memory.heldBytes();
+    /** Doubling moves each key less often, but leaves more room unused. */
+    private boolean canAllDouble() {
+        return memory.roomBytes() > 2 * memory.heldBytes();
     }
 
     private void rebuild(long newSlots) {
@@ -147,7 +144,7 @@ public final class KeyTable {
     private int[] allocate(long newSlots) {
         int[] table = memory.newInts(newSlots * (words + 1));
         slots = (int) newSlots;
-        int percent = isMemoryShort()
+        int percent = memory.roomBytes() < memory.heldBytes() / 8
                 ? FULLEST_PERCENT_IF_SHORT
                 : slots < SMALL_SLOTS ? FULLEST_PERCENT_IF_SMALL : FULLEST_PERCENT;
         mostSize = (int) (newSlots * percent / 100);

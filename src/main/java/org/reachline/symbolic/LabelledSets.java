@@ -135,7 +135,7 @@ public final class LabelledSets {
         return true;
     }
 
-    private void collect(ClockSets.Roots roots) {
+    void collect(ClockSets.Roots roots) {
         if (memory.roomBytes() < memory.heldBytes() / 8) {
             images.shrink();
             counts.shrink();

@@ -1,13 +1,16 @@
 package org.reachline.symbolic;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Switch;
 import org.reachline.symbolic.marking.Condition;
+import org.reachline.symbolic.marking.MarkingBlock;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
 
@@ -15,6 +18,7 @@ import org.reachline.task.Goal;
 public final class MarkingGoals {
     private final MarkingCodec codec;
     private final List<List<Open>> byConfiguration = new ArrayList<>();
+    private final MarkingBlock block = new MarkingBlock();
 
     private record Open(Goal goal, Condition condition) {}
 
@@ -39,10 +43,35 @@ public final class MarkingGoals {
 
     /** Tells of each goal that the marking whose words begin at {@code at} is the first to meet. */
     public void find(int[] markings, int at, Consumer<Goal> met) {
-        List<Open> open = byConfiguration.get(codec.configurationOf(markings, at));
+        block.markings = markings;
+        block.starts[0] = at;
+        block.size = 1;
+        judge((goal, _) -> met.accept(goal));
+    }
+
+    /** Does the same for the sources with some indexes, and tells of the index too. */
+    public void find(StateSets sources, IntArrayList indexes, ObjIntConsumer<Goal> met) {
+        block.markings = sources.markings;
+        for (int next = 0; next < indexes.size(); ) {
+            int configuration = codec.configurationOf(sources.markings, indexes.getInt(next) * sources.words);
+            for (block.size = 0; block.size < MarkingBlock.CAPACITY && next < indexes.size(); next++) {
+                int at = indexes.getInt(next) * sources.words;
+                if (codec.configurationOf(sources.markings, at) != configuration) {
+                    break;
+                }
+                block.starts[block.size++] = at;
+            }
+            judge(met);
+        }
+    }
+
+    private void judge(ObjIntConsumer<Goal> met) {
+        List<Open> open = byConfiguration.get(codec.configurationOf(block.markings, block.starts[0]));
         for (int index = 0; index < open.size(); index++) {
-            if (open.get(index).condition().holds(markings, at)) {
-                met.accept(open.remove(index--).goal());
+            long meeting = open.get(index).condition().holdsIn(block);
+            if (meeting != 0) {
+                met.accept(
+                        open.remove(index--).goal(), block.starts[Long.numberOfTrailingZeros(meeting)] / codec.words());
             }
         }
     }

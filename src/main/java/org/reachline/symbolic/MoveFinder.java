@@ -2,7 +2,7 @@ package org.reachline.symbolic;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.clocks.Sets;
+import org.reachline.symbolic.marking.MarkingBlock;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
@@ -14,6 +14,7 @@ final class MoveFinder {
     private final @Nullable ConcurrentStarts concurrent;
     private final TreeWalk walk;
     private final Steps steps;
+    private final MarkingBlock block = new MarkingBlock();
 
     /** For each part, the word of the key that it gives bits of, and then 0 for the trees of starts. */
     private final int[] keyWords;
@@ -61,21 +62,16 @@ final class MoveFinder {
             walk.enterAll(tables.treeOf(part), part, keyWords[part]);
         }
         finishWalk(from, members);
-        for (int position = 0; position < count; position++) {
-            from.openSwitches[members[position]] = 0;
-            from.exits[members[position]] = 0;
-            from.moments[members[position]] = Sets.EMPTY;
-        }
-        for (SwitchTable change : switches) {
-            addSwitch(change, from, members, moves);
+        if (switches.length > 0) {
+            addSwitches(from, members, moves);
         }
         shapes.find(walk.keys, from, members, count);
         if (concurrent != null) {
             concurrent.enterStarts(from, members, count);
             finishWalk(from, members);
         }
-        for (int done = 0; done < walk.foundCount; ) {
-            done = addSteps(done, from, members, moves);
+        while (walk.foundCount > 0) {
+            addSteps(from, members, moves);
         }
     }
 
@@ -95,37 +91,70 @@ final class MoveFinder {
         }
     }
 
-    /** Adds the first step of each list that was found, from one on, and lists their rests. Returns where those begin. */
-    private int addSteps(int start, StateSets from, int[] members, Moves moves) {
-        int end = walk.foundCount;
-        moves.makeRoom(end - start);
-        for (int index = start; index < end; index++) {
-            int step = TreeWalk.indexOf(walk.found[index]);
-            int position = TreeWalk.positionOf(walk.found[index]);
-            int effect = steps.cells[step + Steps.EFFECT];
-            walk.addSteps(steps.cells[step + Steps.NEXT], position);
-            if (effect == StepLearner.DEPENDS_ON_SET) {
-                walk.addSteps(tables.stepsOfSet(step, from, members[position]), position);
-            } else {
-                moves.set(moves.size++, members[position], effect, step);
-            }
+    /** Adds the first step of each list that was found, and leaves their rests in their place. */
+    private void addSteps(StateSets from, int[] members, Moves moves) {
+        int count = walk.foundCount;
+        int first = moves.size;
+        moves.makeRoom(count);
+        long[] found = walk.found;
+        int[] cells = steps.cells;
+        int rests = 0;
+        int leastEffect = Integer.MAX_VALUE;
+        for (int index = 0; index < count; index++) {
+            int step = TreeWalk.indexOf(found[index]);
+            int position = TreeWalk.positionOf(found[index]);
+            int effect = cells[step + Steps.EFFECT];
+            int next = cells[step + Steps.NEXT];
+            moves.set(first + index, members[position], effect, step);
+            leastEffect = Math.min(leastEffect, effect);
+            found[rests] = TreeWalk.entryOf(next, position);
+            rests += -next >>> 31;
         }
-        return end;
+        walk.foundCount = rests;
+        moves.size += count;
+        if (leastEffect == StepLearner.DEPENDS_ON_SET) {
+            replaceByStepsOfSets(first, from, moves);
+        }
     }
 
-    private void addSwitch(SwitchTable change, StateSets from, int[] members, Moves moves) {
-        for (int position = 0; position < walk.count; position++) {
-            int source = members[position];
-            if (change.guard.holds(from.markings, source * from.words)) {
-                from.openSwitches[source]++;
-                walk.keys[position] |= change.urgent ? Shapes.INSTANT : 0;
-                if (change.leadsOutside) {
-                    from.exits[source]++;
-                } else {
-                    walk.keys[position] |= change.keepsClock(walk.keys, position, walk.count) ? Shapes.EVERY_MOMENT : 0;
-                    moves.add(source, change.effect, ~change.index);
+    private void replaceByStepsOfSets(int first, StateSets from, Moves moves) {
+        for (int move = moves.size - 1; move >= first; move--) {
+            if (moves.effects[move] == StepLearner.DEPENDS_ON_SET) {
+                int source = moves.sources[move];
+                int step = tables.stepsOfSet(moves.changes[move], from, source);
+                int last = --moves.size;
+                moves.set(move, moves.sources[last], moves.effects[last], moves.changes[last]);
+                for (; step != Steps.NONE; step = steps.cells[step + Steps.NEXT]) {
+                    moves.add(source, steps.cells[step + Steps.EFFECT], step);
                 }
             }
+        }
+    }
+
+    private void addSwitches(StateSets from, int[] members, Moves moves) {
+        block.markings = from.markings;
+        for (int first = 0; first < walk.count; first += block.size) {
+            block.size = Math.min(MarkingBlock.CAPACITY, walk.count - first);
+            for (int index = 0; index < block.size; index++) {
+                block.starts[index] = members[first + index] * from.words;
+            }
+            for (SwitchTable change : switches) {
+                for (long open = change.guard.holdsIn(block); open != 0; open &= open - 1) {
+                    int position = first + Long.numberOfTrailingZeros(open);
+                    addSwitch(change, from, members[position], position, moves);
+                }
+            }
+        }
+    }
+
+    private void addSwitch(SwitchTable change, StateSets from, int source, int position, Moves moves) {
+        from.openSwitches[source]++;
+        walk.keys[0][position] |= change.urgent ? Shapes.INSTANT : 0;
+        if (change.leadsOutside) {
+            from.exits[source]++;
+        } else {
+            walk.keys[0][position] |= change.keepsClock(walk.keys, position) ? Shapes.EVERY_MOMENT : 0;
+            moves.add(source, change.effect, ~change.index);
         }
     }
 }

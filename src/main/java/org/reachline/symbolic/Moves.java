@@ -16,7 +16,7 @@ public final class Moves {
     /** Stands for the number of a step in a switch. */
     public static final int SWITCH = 0;
 
-    private static final int FIELDS = 5;
+    private static final int FIELDS = 7;
 
     public int size;
 
@@ -32,6 +32,10 @@ public final class Moves {
     /** Those of the targets. See {@link org.reachline.symbolic.marking.MarkingCodec#clockHash}. */
     public int[] clockHashes = {};
 
+    /** How many edges each stands for, once they have been counted. */
+    public long[] edges = {};
+
+    /** Is needed only until the images are known. */
     int[] effects = {};
 
     /** For each, its step among the {@link #stepCells}, or the complement of its switch's index. */
@@ -63,6 +67,19 @@ public final class Moves {
         sources[move] = source;
         effects[move] = effect;
         changes[move] = change;
+    }
+
+    /** Drops those that have no image. */
+    void dropEmpty() {
+        int kept = 0;
+        for (int move = 0; move < size; move++) {
+            int image = images[move];
+            sources[kept] = sources[move];
+            changes[kept] = changes[move];
+            images[kept] = image;
+            kept += -image >>> 31;
+        }
+        size = kept;
     }
 
     void writeTargets(StateSets from) {
@@ -120,6 +137,7 @@ public final class Moves {
         effects = IntArrays.ensureCapacity(effects, capacity);
         changes = IntArrays.ensureCapacity(changes, capacity);
         clockHashes = IntArrays.ensureCapacity(clockHashes, capacity);
+        edges = new long[sources.length];
         images = IntArrays.ensureCapacity(images, capacity);
     }
 }

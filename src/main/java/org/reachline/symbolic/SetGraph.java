@@ -48,12 +48,6 @@ public final class SetGraph {
         void accept(int[] marking, int set);
     }
 
-    /** Receives the number of edges of a {@link Moves#step step} or switch that leave a configuration. */
-    @FunctionalInterface
-    public interface EdgeCounts {
-        void add(int configuration, int step, long edges);
-    }
-
     public SetGraph(MarkingCodec codec, MemoryAccount memory) {
         this.codec = codec;
         this.memory = memory;
@@ -105,6 +99,7 @@ public final class SetGraph {
     public void findMoves(StateSets from, Moves moves) {
         clearTablesIfLarge();
         moves.size = 0;
+        from.forgetMoves();
         int left = from.size;
         for (int index = 0; index < left; index++) {
             others[index] = index;
@@ -130,10 +125,14 @@ public final class SetGraph {
     private void clearTablesIfLarge() {
         long bytes = shared.trees().bytes() + shared.steps().bytes();
         if (bytes > FEW_TABLE_BYTES && bytes > Math.min(MOST_TABLE_BYTES, memory.roomBytes() / 4)) {
-            shared.trees().clear();
-            shared.steps().clear();
-            Arrays.stream(finders).filter(Objects::nonNull).forEach(MoveFinder::forgetTrees);
+            clearTables();
         }
+    }
+
+    void clearTables() {
+        shared.trees().clear();
+        shared.steps().clear();
+        Arrays.stream(finders).filter(Objects::nonNull).forEach(MoveFinder::forgetTrees);
     }
 
     /**
@@ -143,7 +142,8 @@ public final class SetGraph {
      */
     public void findImages(StateSets from, Moves moves) {
         findUncheckedImages(from, moves);
-        for (int move = 0; hasCounters && move < moves.size; move++) {
+        boolean overflows = hasCounters && codec.anyOverflows(moves.targets, moves.size);
+        for (int move = 0; overflows && move < moves.size; move++) {
             int source = moves.sources[move];
             Field full = codec.overflowing(moves.targets, move * from.words);
             if (full != null) {
@@ -160,9 +160,9 @@ public final class SetGraph {
         moves.writeTargets(from);
     }
 
-    /** Counts the edges of the moves of some sources, whose sets are interned. Switches out of the task are no moves. */
-    public void countEdges(StateSets from, Moves moves, EdgeCounts counts) {
-        images.countEdges(from, moves, counts);
+    /** Finds the {@link Moves#edges edges} of the moves of some sources, whose sets are interned. Switches out of the task are no moves. */
+    public void countEdges(StateSets from, Moves moves) {
+        images.countEdges(from, moves);
     }
 
     /** Callers do not change the array. */

@@ -105,14 +105,14 @@ final class ShapeMemo implements ClockSets.Roots {
         return record + ROWS + (row & mask);
     }
 
-    /** Adds an answer that the {@link #findRecord latest record} lacks, if there is room. Returns the latest record. */
-    int put(int latest, int set, int shape, int topic, int answer) {
+    /** Adds an answer that the {@link #findRecord latest record} lacks, if there is room. */
+    void put(int latest, int set, int shape, int topic, int answer) {
         int record = latest;
         int rows = (int) cells[record + HEADER] + 1;
         if (record == NO_RECORD || filled(record) >= rows - rows / FIRST_ROWS) {
             record = newRecord(keyOf(set, shape), Math.max(FIRST_ROWS, 2 * rows));
             if (record == NO_RECORD) {
-                return latest;
+                return;
             }
             cells[latest + HEADER] |= REPLACED;
             for (int row = latest + ROWS; row < latest + ROWS + rows; row++) {
@@ -120,7 +120,6 @@ final class ShapeMemo implements ClockSets.Roots {
             }
         }
         addRow(record, (long) topic << Integer.SIZE | answer);
-        return record;
     }
 
     private void addRow(int record, long row) {

@@ -104,15 +104,15 @@ final class Shapes {
     }
 
     /** Finds the shapes of the first {@code count} members of some sources. The keys are those of a {@link TreeWalk}. */
-    void find(int[] columns, StateSets from, int[] members, int count) {
+    void find(int[][] columns, StateSets from, int[] members, int count) {
         int words = instantMask.length;
         keys = IntArrays.grow(keys, count * words);
-        System.arraycopy(columns, 0, flags, 0, count);
+        System.arraycopy(columns[0], 0, flags, 0, count);
         for (int word = 1; word < words; word++) {
-            gatherFlags(columns, word * count, count);
+            gatherFlags(columns[word], count);
         }
         for (int word = 0; word < words; word++) {
-            normalise(columns, word, count);
+            normalise(columns[word], word, count);
         }
         for (int position = 0; position < count; position++) {
             int slot = ids.find(keys, position * words);
@@ -126,17 +126,17 @@ final class Shapes {
         }
     }
 
-    private void gatherFlags(int[] columns, int start, int count) {
+    private void gatherFlags(int[] column, int count) {
         for (int position = 0; position < count; position++) {
-            flags[position] |= columns[start + position];
+            flags[position] |= column[position];
         }
     }
 
     /** Writes one word of each key with all the flags, and without what does not count. */
-    private void normalise(int[] columns, int word, int count) {
+    private void normalise(int[] column, int word, int count) {
         int instantBits = instantMask[word] | INSTANT;
         for (int position = 0; position < count; position++) {
-            int bits = columns[word * count + position] | flags[position] & FLAGS;
+            int bits = column[position] | flags[position] & FLAGS;
             keys[position * instantMask.length + word] = bits & (instantBits | (bits & INSTANT) - 1);
         }
     }

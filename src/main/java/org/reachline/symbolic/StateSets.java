@@ -1,6 +1,8 @@
 package org.reachline.symbolic;
 
+import java.util.Arrays;
 import org.reachline.clocks.Prefetch;
+import org.reachline.clocks.Sets;
 import org.reachline.symbolic.marking.Words;
 
 /**
@@ -53,6 +55,13 @@ public final class StateSets {
     public void add(int[] source, int at, int set) {
         Words.copy(source, at, markings, size * words, words);
         sets[size++] = set;
+    }
+
+    /** Begins to find moves anew. */
+    void forgetMoves() {
+        Arrays.fill(openSwitches, 0, size, 0);
+        Arrays.fill(exits, 0, size, 0);
+        Arrays.fill(moments, 0, size, Sets.EMPTY);
     }
 
     /** Its moves have been found. */

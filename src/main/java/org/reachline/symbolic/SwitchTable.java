@@ -54,11 +54,11 @@ final class SwitchTable {
         kept = pairs.toArray(Field[]::new);
     }
 
-    /** Whether it keeps a running clock of the shape whose key begins at {@code at}, and has a word every so often. */
-    boolean keepsClock(int[] keys, int at, int stride) {
+    /** Whether it keeps a running clock of the shape whose key is at a position of a {@link TreeWalk}. */
+    boolean keepsClock(int[][] keys, int position) {
         int common = 0;
         for (int word = 0; word < keptClocks.length; word++) {
-            common |= keys[at + word * stride] & keptClocks[word];
+            common |= keys[word][position] & keptClocks[word];
         }
         return common != 0;
     }

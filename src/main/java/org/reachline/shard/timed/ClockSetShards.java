@@ -119,9 +119,10 @@ final class ClockSetShards implements Shards {
         long before = diagrams.work();
         int count = store.frontier.prepare(atOnce);
         store.visit(count, sources, shards, firstVisits);
-        for (int index = 0; index < firstVisits.size(); index++) {
-            goals.seeMarking(firstVisits.getInt(index));
-            growth.see(sources, firstVisits.getInt(index));
+        if (!firstVisits.isEmpty()) {
+            goals.seeMarkings(firstVisits);
+            // Only finitely many markings lie below any bound, so a sample of them shows growth.
+            growth.see(sources, firstVisits.getInt(0));
         }
         graph.findMoves(sources, moves);
         goals.seekDeadlocks();

@@ -1,8 +1,9 @@
 package org.reachline.shard.timed;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.reachline.shard.Sighting;
 import org.reachline.symbolic.MarkingGoals;
 import org.reachline.symbolic.SetGraph;
@@ -19,8 +20,7 @@ final class GoalWatch {
     private final boolean[] deadlocked;
     private final boolean[] standing;
     private final List<Sighting> sightings = new ArrayList<>();
-    private final Consumer<Goal> sight = this::sight;
-    private int present;
+    private final ObjIntConsumer<Goal> sight = this::sight;
 
     GoalWatch(SetGraph graph, StateSets states) {
         this.graph = graph;
@@ -31,19 +31,18 @@ final class GoalWatch {
         standing = new boolean[deadlocked.length];
     }
 
-    /** Looks for the goals that a source meets whatever its clocks. */
-    void seeMarking(int source) {
-        present = source;
-        markingGoals.find(states.markings, source * states.words, sight);
+    /** Looks for the goals that some sources meet whatever their clocks. */
+    void seeMarkings(IntArrayList sources) {
+        markingGoals.find(states, sources, sight);
     }
 
     /** The sources' moves have been found. */
     void seekDeadlocks() {
-        for (present = 0; present < states.size; present++) {
-            int configuration = states.configuration(present);
-            if (!deadlocked[configuration] && graph.anyDeadlock(states, present, states.sets[present])) {
+        for (int source = 0; source < states.size; source++) {
+            int configuration = states.configuration(source);
+            if (!deadlocked[configuration] && graph.anyDeadlock(states, source, states.sets[source])) {
                 deadlocked[configuration] = true;
-                sight(new Goal(Goal.Kind.DEADLOCK, configuration, 0));
+                sight(new Goal(Goal.Kind.DEADLOCK, configuration, 0), source);
             }
         }
     }
@@ -56,9 +55,8 @@ final class GoalWatch {
                 || standstills.find(states, source).isEmpty()) {
             return false;
         }
-        present = source;
         standing[configuration] = true;
-        sight(new Goal(Goal.Kind.STANDSTILL, configuration, 0));
+        sight(new Goal(Goal.Kind.STANDSTILL, configuration, 0), source);
         return true;
     }
 
@@ -68,7 +66,7 @@ final class GoalWatch {
         return taken;
     }
 
-    private void sight(Goal goal) {
-        sightings.add(new Sighting(goal, graph.codec().unpackTokens(states.markings, present * states.words)));
+    private void sight(Goal goal, int source) {
+        sightings.add(new Sighting(goal, graph.codec().unpackTokens(states.markings, source * states.words)));
     }
 }

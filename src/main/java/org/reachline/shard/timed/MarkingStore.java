@@ -14,6 +14,7 @@ import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
+import org.reachline.symbolic.TablePrefetch;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
@@ -37,7 +38,7 @@ final class MarkingStore implements ClockSets.Roots {
     private final long seed;
     private final MemoryAccount memory;
     private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
-    private final Prefetch prefetch = new Prefetch();
+    private final TablePrefetch prefetch = new TablePrefetch();
     private final long[] states;
     private long size;
 
@@ -80,12 +81,10 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Adds to the pending sets of some markings. */
     void offer(Offers offers) {
-        int read = 0;
         for (int index = 0; index < offers.size; index++) {
-            KeyTable table = tableOf(offers.shards[index]);
-            read += table.touch(offers.hashes[index]);
+            prefetch.set(index, tableOf(offers.shards[index]), offers.hashes[index]);
         }
-        prefetch.use(read);
+        prefetch.fetch(offers.size);
         int waiting = 0;
         for (int index = 0; index < offers.size; index++) {
             int at = offers.starts[index];
@@ -171,13 +170,9 @@ final class MarkingStore implements ClockSets.Roots {
             hashes[index] = codec.hash(queue.cells, record);
             known[index] = queue.first(record);
             shards[index] = queue.second(record);
+            prefetch.set(index, tableOf(shards[index]), hashes[index]);
         }
-        int read = 0;
-        for (int index = 0; index < count; index++) {
-            KeyTable table = tableOf(shards[index]);
-            read += table.touch(hashes[index]);
-        }
-        prefetch.use(read);
+        prefetch.fetch(count);
         for (int index = 0; index < count; index++) {
             KeyTable table = tableOf(shards[index]);
             slots[index] = table.find(queue.cells, queue.get(index), hashes[index]);
@@ -266,10 +261,11 @@ final class MarkingStore implements ClockSets.Roots {
 
     private KeyTable tableOf(int shard) {
         KeyTable table = tables[ShardFunction.groupOf(shard)];
-        if (table == null) {
-            table = new KeyTable(words, seed, memory);
-            tables[ShardFunction.groupOf(shard)] = table;
-        }
-        return table;
+        return table != null ? table : newTable(ShardFunction.groupOf(shard));
+    }
+
+    private KeyTable newTable(int group) {
+        tables[group] = new KeyTable(words, seed, memory);
+        return tables[group];
     }
 }

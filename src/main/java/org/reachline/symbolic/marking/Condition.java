@@ -1,6 +1,7 @@
 package org.reachline.symbolic.marking;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +9,8 @@ import org.reachline.model.Formula;
 
 /** A formula that reads packed markings of one configuration. Immutable. */
 public sealed interface Condition {
-    /** The marking's words begin at {@code at}. */
-    boolean holds(int[] markings, int at);
+    /** Returns the bits of the markings in which it holds. */
+    long holdsIn(MarkingBlock block);
 
     static Condition of(Formula formula, Fields fields) {
         return switch (formula) {
@@ -27,21 +28,21 @@ public sealed interface Condition {
     /** Holds when its operand does not. */
     record Not(Condition operand) implements Condition {
         @Override
-        public boolean holds(int[] markings, int at) {
-            return !operand.holds(markings, at);
+        public long holdsIn(MarkingBlock block) {
+            return operand.holdsIn(block) ^ block.all();
         }
     }
 
     /** Has the value {@code decisive} just if one of its operands has. */
     record Junction(Condition[] operands, boolean decisive) implements Condition {
         @Override
-        public boolean holds(int[] markings, int at) {
-            for (Condition operand : operands) {
-                if (operand.holds(markings, at) == decisive) {
-                    return decisive;
-                }
+        public long holdsIn(MarkingBlock block) {
+            long flip = decisive ? 0 : block.all();
+            long decided = 0;
+            for (int index = 0; index < operands.length && decided != block.all(); index++) {
+                decided |= operands[index].holdsIn(block) ^ flip;
             }
-            return !decisive;
+            return decided ^ flip;
         }
     }
 
@@ -78,13 +79,36 @@ public sealed interface Condition {
         }
 
         @Override
-        public boolean holds(int[] markings, int at) {
-            long sum = constant;
+        public long holdsIn(MarkingBlock block) {
+            Arrays.fill(block.sums, 0, block.size, constant);
             for (int index = 0; index < fields.length; index++) {
-                int value = fields[index].valueIn(markings, at);
-                sum += fields[index].isCounter() ? terms[index][1] * value : terms[index][value];
+                if (fields[index].isCounter()) {
+                    addCounter(fields[index], terms[index][1], block);
+                } else {
+                    addLocalState(fields[index], terms[index], block);
+                }
             }
-            return relation.holds(sum, 0);
+            long below = 0;
+            long above = 0;
+            for (int index = 0; index < block.size; index++) {
+                below |= block.sums[index] >>> Long.SIZE - 1 << index;
+                above |= -block.sums[index] >>> Long.SIZE - 1 << index;
+            }
+            return (relation.holds(-1, 0) ? below : 0)
+                    | (relation.holds(1, 0) ? above : 0)
+                    | (relation.holds(0, 0) ? block.all() & ~(below | above) : 0);
+        }
+
+        private static void addCounter(Field field, long weight, MarkingBlock block) {
+            for (int index = 0; index < block.size; index++) {
+                block.sums[index] += weight * field.valueIn(block.markings, block.starts[index]);
+            }
+        }
+
+        private static void addLocalState(Field field, long[] values, MarkingBlock block) {
+            for (int index = 0; index < block.size; index++) {
+                block.sums[index] += values[field.valueIn(block.markings, block.starts[index])];
+            }
         }
     }
 }

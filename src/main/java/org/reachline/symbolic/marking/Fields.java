@@ -23,7 +23,7 @@ public final class Fields {
 
     /** Tells the width of a counter. */
     interface CounterBits {
-        int of(int placeClass, boolean seemsSafe);
+        int of(int placeClass, LocalStates component, int indexInComponent);
     }
 
     private record Wish(int width, int[] places, @Nullable LocalStates states) {
@@ -49,7 +49,7 @@ public final class Fields {
                 continue;
             }
             for (int index = 0; index < places.length; index++) {
-                int width = counterBits.of(order.classOf(configuration, places[index]), states.seemsSafe(index));
+                int width = counterBits.of(order.classOf(configuration, places[index]), states, index);
                 wishes.add(new Wish(width, new int[] {places[index]}, null));
             }
         }

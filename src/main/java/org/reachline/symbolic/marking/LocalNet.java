@@ -9,6 +9,14 @@ import java.util.List;
  * @param concurrent whether a step may have several spontaneous transitions
  */
 record LocalNet(List<Integer> declared, List<Rule> rules, boolean concurrent) {
+    /** Returns the largest of its tests' thresholds and the sum of its declared tokens. */
+    long largestNumber() {
+        return rules.stream()
+                .flatMap(rule -> rule.tests().stream())
+                .mapToLong(Test::threshold)
+                .reduce(declared.stream().mapToLong(tokens -> tokens).sum(), Math::max);
+    }
+
     /** One transition. */
     record Rule(List<Arc> takes, List<Arc> puts, List<Test> tests, boolean spontaneous) {
         boolean passesTests(int[] tokens) {

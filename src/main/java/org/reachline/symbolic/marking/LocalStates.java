@@ -21,12 +21,14 @@ final class LocalStates {
     private final Object2IntOpenCustomHashMap<int[]> numbers =
             new Object2IntOpenCustomHashMap<>(IntArrays.HASH_STRATEGY);
     private final long workLimit;
+    private final long largestNumber;
     private long work;
     private boolean crowded;
 
     /** The nets are those of the configurations that have the places. */
     LocalStates(List<LocalNet> nets, long mostWork) {
         workLimit = Math.min(MOST_WORK, mostWork);
+        largestNumber = nets.stream().mapToLong(LocalNet::largestNumber).max().orElse(0);
         numbers.defaultReturnValue(-1);
         for (LocalNet net : nets) {
             add(net.declared().stream().mapToInt(tokens -> tokens).toArray());
@@ -40,6 +42,11 @@ final class LocalStates {
 
     boolean isComplete() {
         return !crowded && states.size() <= MOST_STATES && work <= workLimit;
+    }
+
+    /** See {@link LocalNet#largestNumber}. */
+    long largestNumber() {
+        return largestNumber;
     }
 
     long work() {

@@ -20,12 +20,17 @@ public final class MarkingCodec {
     /** The generosity at which a counter holds every number of tokens that a place may have. */
     public static final int WIDEST = 3;
 
+    private static final int FEWEST_BITS = 2;
+
     private final Nets nets;
     private final PlaceOrder order;
     private final int generosity;
     private final int configurationMask;
     private final Fields[] fields;
     private final int words;
+
+    /** For each configuration in turn, the spare bits of its counters in each word. */
+    private final int[] overflowBits;
 
     public MarkingCodec(Nets nets, int generosity) {
         this.nets = nets;
@@ -51,8 +56,14 @@ public final class MarkingCodec {
                         order,
                         components.get(configuration),
                         configurationBits,
-                        (placeClass, seemsSafe) -> counterBits(largest[placeClass], seemsSafe)));
+                        (placeClass, component, index) -> counterBits(largest[placeClass], component, index)));
         words = Arrays.stream(fields).mapToInt(Fields::words).reduce(Words.FEWEST, Math::max);
+        overflowBits = new int[nets.size() * words];
+        for (int configuration = 0; configuration < nets.size(); configuration++) {
+            for (Field counter : fields[configuration].counters()) {
+                overflowBits[configuration * words + counter.word] |= counter.overflowBit();
+            }
+        }
     }
 
     /** Returns a place that a transition changes, or -1 if there is none. All those are of one component. */
@@ -122,6 +133,18 @@ public final class MarkingCodec {
         return Arrays.stream(fields).anyMatch(own -> own.counters().length > 0);
     }
 
+    /** Whether one of the first few markings is {@link #overflowing}. */
+    public boolean anyOverflows(int[] markings, int count) {
+        int set = 0;
+        for (int word = 0; word < words; word++) {
+            for (int index = 0; index < count; index++) {
+                set |= markings[index * words + word]
+                        & overflowBits[configurationOf(markings, index * words) * words + word];
+            }
+        }
+        return set != 0;
+    }
+
     /** Returns a counter that a step has filled beyond its width, if there is one. */
     public @Nullable Field overflowing(int[] markings, int at) {
         for (Field counter : fields[configurationOf(markings, at)].counters()) {
@@ -140,7 +163,7 @@ public final class MarkingCodec {
                 .min()
                 .orElseThrow();
         int next = generosity + 1;
-        while (leastBits(next) <= narrowest) {
+        while (next > 1 && leastBits(next) <= narrowest) {
             next++;
         }
         return next;
@@ -182,14 +205,19 @@ public final class MarkingCodec {
         void name(int place, int number);
     }
 
-    private int counterBits(long largestNumber, boolean seemsSafe) {
-        if (generosity == 0 && seemsSafe && largestNumber <= 1) {
+    /**
+     * At first a counter only has room for the numbers that the model names for its component. Most counters are places that
+     * signals keep safe, and those that count further mostly do so early in the search.
+     */
+    private int counterBits(long largestNumber, LocalStates component, int place) {
+        if (generosity == 0 && largestNumber <= 1 && component.seemsSafe(place)) {
             return 1;
         }
-        return Math.clamp(Fields.bitsFor(2 * largestNumber), leastBits(generosity), Integer.SIZE - 1);
+        long expected = Math.max(largestNumber + 1, Math.min(component.largestNumber(), Short.MAX_VALUE));
+        return Math.clamp(Fields.bitsFor(expected) + Math.min(1, generosity), leastBits(generosity), Integer.SIZE - 1);
     }
 
     private static int leastBits(int generosity) {
-        return (Byte.SIZE << Math.max(0, generosity - 1)) - 1;
+        return generosity == 0 ? FEWEST_BITS : (Byte.SIZE << generosity - 1) - 1;
     }
 }

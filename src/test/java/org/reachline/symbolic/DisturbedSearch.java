@@ -1,0 +1,161 @@
+package org.reachline.symbolic;
+
+import static org.reachline.clocks.Sets.EMPTY;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.reachline.clocks.ClockSets;
+import org.reachline.graph.OutgrownException;
+import org.reachline.semantics.Nets;
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryAccount;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+
+/**
+ * A plain search of a {@link SetGraph}, in batches of random sizes. Between them it collects the sets and clears the tables at
+ * random, which a real search does only once it is large.
+ */
+final class DisturbedSearch {
+    private static final int MOST_AT_ONCE = 100;
+
+    private final MarkingCodec codec;
+    private final SplittableRandom random;
+    private final SetGraph graph;
+    private final LabelledSets sets;
+    private final StateSets sources;
+    private final Moves moves;
+    private final MarkingGoals markingGoals;
+    private final Map<IntList, Integer> visited = new LinkedHashMap<>();
+    private final Map<IntList, Integer> pending = new LinkedHashMap<>();
+    private final Set<Goal> goals = new HashSet<>();
+    private final List<Counts> counts;
+
+    /** The goals are all but standstills. The generosity is that of the codec which was wide enough. */
+    record Answer(List<Share> shares, Set<Goal> goals, int generosity) {}
+
+    private static final class Counts {
+        long states;
+        long edges;
+        final BitSet fired = new BitSet();
+        boolean switchOnly;
+    }
+
+    private DisturbedSearch(MarkingCodec codec, long seed, long memoryBytes) {
+        this.codec = codec;
+        random = new SplittableRandom(seed);
+        graph = new SetGraph(codec, new MemoryAccount(new MemoryPool(memoryBytes)));
+        sets = graph.sets();
+        sources = graph.newSources(MOST_AT_ONCE);
+        moves = graph.newMoves();
+        markingGoals = new MarkingGoals(codec, _ -> true);
+        counts = IntStream.range(0, codec.nets().size())
+                .mapToObj(_ -> new Counts())
+                .toList();
+    }
+
+    static Answer answer(Task task, long seed, long memoryBytes) {
+        Nets nets = new Nets(task);
+        MarkingCodec codec = new MarkingCodec(nets, 0);
+        while (true) {
+            try {
+                return new DisturbedSearch(codec, seed, memoryBytes).run();
+            } catch (OutgrownException _) {
+                codec = new MarkingCodec(nets, codec.nextGenerosity());
+            }
+        }
+    }
+
+    private Answer run() {
+        codec.nets().task().entries().forEach(entry -> graph.entry(entry, (marking, set) -> offer(marking, 0, set)));
+        while (!pending.isEmpty()) {
+            disturb();
+            takeSome();
+            expand();
+        }
+        List<Share> shares =
+                IntStream.range(0, counts.size()).mapToObj(this::share).toList();
+        return new Answer(shares, goals, codec.generosity());
+    }
+
+    private void disturb() {
+        ClockSets.Roots roots = keep -> {
+            visited.replaceAll((_, set) -> keep.applyAsInt(set));
+            pending.replaceAll((_, set) -> keep.applyAsInt(set));
+        };
+        switch (random.nextInt(12)) {
+            case 0 -> sets.collect(roots);
+            case 1 -> graph.clearTables();
+            default -> sets.collectIfDue(visited.size(), roots);
+        }
+    }
+
+    private void takeSome() {
+        sources.size = 0;
+        int most = random.nextInt(1, sources.capacity() + 1);
+        for (IntList marking : pending.keySet().stream().limit(most).toList()) {
+            long added = sets.addNew(visited.getOrDefault(marking, EMPTY), pending.remove(marking));
+            visited.put(marking, ClockSets.unionOf(added));
+            if (ClockSets.newOf(added) != EMPTY) {
+                sources.add(marking.toIntArray(), 0, ClockSets.newOf(added));
+            }
+        }
+    }
+
+    private void expand() {
+        markingGoals.find(sources, IntArrayList.toList(IntStream.range(0, sources.size)), (goal, _) -> goals.add(goal));
+        graph.findMoves(sources, moves);
+        for (int source = 0; source < sources.size; source++) {
+            countStates(source);
+        }
+        graph.countEdges(sources, moves);
+        for (int move = 0; move < moves.size; move++) {
+            Counts own = counts.get(sources.configuration(moves.sources[move]));
+            own.edges += moves.edges[move];
+            if (moves.edges[move] > 0 && moves.step(move) != Moves.SWITCH) {
+                IntStream.of(graph.transitionsOf(moves.step(move))).forEach(own.fired::set);
+            }
+        }
+        graph.findImages(sources, moves);
+        for (int move = 0; move < moves.size; move++) {
+            offer(moves.targets, move * sources.words, moves.images[move]);
+        }
+    }
+
+    private void countStates(int source) {
+        Counts own = counts.get(sources.configuration(source));
+        int set = sources.sets[source];
+        own.states += sets.diagrams().size(set);
+        own.edges += sets.diagrams().size(set) * sources.exits(source);
+        own.switchOnly |= graph.anyOnlySwitching(sources, source, set);
+        if (graph.anyDeadlock(sources, source, set)) {
+            goals.add(new Goal(Goal.Kind.DEADLOCK, sources.configuration(source), 0));
+        }
+    }
+
+    private void offer(int[] markings, int at, int set) {
+        pending.merge(
+                new IntArrayList(markings, at, sources.words), sets.diagrams().intern(set), sets::union);
+    }
+
+    private Share share(int configuration) {
+        Counts own = counts.get(configuration);
+        List<Integer> neverFired = IntStream.range(
+                        0, codec.nets().get(configuration).transitionCount())
+                .filter(transition -> !own.fired.get(transition))
+                .boxed()
+                .toList();
+        return new Share(BigInteger.valueOf(own.states), BigInteger.valueOf(own.edges), neverFired, own.switchOnly);
+    }
+}

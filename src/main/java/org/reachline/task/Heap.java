@@ -21,6 +21,16 @@ public interface Heap {
     /** Returns the size to which it may grow. */
     long largestBytes();
 
+    /** Returns the size to which its old part may grow, where large arrays live. */
+    default long oldBytes() {
+        return oldPartOf(largestBytes());
+    }
+
+    /** Returns the old part of a heap whose young part grows with it. */
+    static long oldPartOf(long heapBytes) {
+        return (long) (0.9 * heapBytes);
+    }
+
     /** Returns what it has taken from the machine, garbage and free room included. */
     long takenBytes();
 

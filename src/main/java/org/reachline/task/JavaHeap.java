@@ -13,6 +13,15 @@ final class JavaHeap implements Heap {
         return Runtime.getRuntime().maxMemory();
     }
 
+    /** The launcher says so if it has limited the young part. */
+    @Override
+    public long oldBytes() {
+        Long youngMiB = Long.getLong("reachline.youngMiB");
+        return youngMiB == null
+                ? Heap.super.oldBytes()
+                : Math.max(largestBytes() - (youngMiB << 20), largestBytes() / 2);
+    }
+
     @Override
     public long takenBytes() {
         return Runtime.getRuntime().totalMemory();

@@ -10,9 +10,6 @@ import com.google.common.math.LongMath;
  * pool's limit with that room.
  */
 public final class MemoryPool {
-    /** Large arrays live in the old part of the heap. */
-    private static final double OLD_SHARE = 0.9;
-
     /** For models, messages and the catalog's index. A small heap spares a quarter. */
     private static final long SPARE_HEAP_BYTES = 256 << 20;
 
@@ -35,9 +32,8 @@ public final class MemoryPool {
     MemoryPool(long limitBytes, Heap heap) {
         this.limitBytes = limitBytes;
         this.heap = heap;
-        heapLimitBytes = roomIn(heap.largestBytes());
-        processLimitBytes =
-                Math.max((long) (OLD_SHARE * heap.largestBytes()), LongMath.saturatedAdd(limitBytes, OVERHEAD_BYTES));
+        heapLimitBytes = roomIn(heap.largestBytes(), heap.oldBytes());
+        processLimitBytes = Math.max(heap.oldBytes(), LongMath.saturatedAdd(limitBytes, OVERHEAD_BYTES));
     }
 
     public static MemoryPool ofProcess(long limitBytes) {
@@ -46,12 +42,11 @@ public final class MemoryPool {
 
     /** Returns how much of a heap a pool may grant. */
     public static long roomIn(long heapBytes) {
-        return (long) (OLD_SHARE * heapBytes) - Math.min(SPARE_HEAP_BYTES, heapBytes / 4);
+        return roomIn(heapBytes, Heap.oldPartOf(heapBytes));
     }
 
-    /** Returns the size of a heap that has room for a whole pool. */
-    public static long heapFor(long limitBytes) {
-        return (long) Math.ceil((limitBytes + SPARE_HEAP_BYTES) / OLD_SHARE);
+    private static long roomIn(long heapBytes, long oldBytes) {
+        return oldBytes - Math.min(SPARE_HEAP_BYTES, heapBytes / 4);
     }
 
     /** Takes bytes for use on the heap, or throws {@link NoVerdictException} and takes none. */

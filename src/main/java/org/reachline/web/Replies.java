@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.javalin.http.Context;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -20,6 +22,12 @@ import org.reachline.report.Json;
 final class Replies {
     private static final String JSON = "application/json";
 
+    private static final int BYTES_PER_TURN = 64 << 10;
+
+    /** They stand for the processors, so all servers of a process share them. */
+    private static final Semaphore TURNS =
+            new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), true);
+
     private Replies() {}
 
     record Accepted(String job) {}
@@ -30,8 +38,13 @@ final class Replies {
 
     static void sendResult(Context context, EncodedResult result) throws IOException {
         OutputStream body = context.contentType(JSON).res().getOutputStream();
+        TurnTakingStream inTurns = new TurnTakingStream(body, TURNS);
         try (InputStream encoded = result.open()) {
-            Json.transcode(encoded, body);
+            OutputStream buffered = new BufferedOutputStream(inTurns, BYTES_PER_TURN);
+            Json.transcode(encoded, buffered);
+            buffered.flush();
+        } finally {
+            inTurns.finish();
         }
         body.write('\n');
     }

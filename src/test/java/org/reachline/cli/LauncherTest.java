@@ -53,6 +53,16 @@ class LauncherTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"--memory 512m, 865", "--memory=0.5GiB, 865", "--memory 536870912, 865", "--memory 8m, 361"})
+    void theHeapIsLimitedToTheMemoryAndALittleMore(String option, long mebibytes) throws Exception {
+        String script =
+                "REACHLINE_JAVA_OPTIONS=-XX:+PrintFlagsFinal ./reachline check \"$0\" $1 2>&1 | grep -w MaxHeapSize";
+        String flag = Run.launch(folder, "sh", "-c", script, pusher, option).out();
+
+        assertThat(Long.parseLong(flag.replaceAll("\\D", "")) >> 20).isBetween(mebibytes - 8, mebibytes + 8);
+    }
+
+    @ParameterizedTest
     @CsvSource({"TERM, 143", "KILL, 137"})
     void aSignalToTheLauncherEndsTheJvm(String signal, int exitCode) throws Exception {
         // Opening the report waits for the JVM to run, and reading its errors to the end waits for it to end.

@@ -54,7 +54,13 @@ final class ClusterJob {
 
     /** Completes on the job's executor. A full heap fails the future, since another node may have room. */
     private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {
-        LocalJob job = new LocalJob(spec.model(), spec.id(), age, () -> ModelReader.parse(model.get()), options);
+        LocalJob job = new LocalJob(
+                spec.model(),
+                spec.id(),
+                age,
+                () -> HeapNeed.requireRoom(
+                        ModelReader.parse(model.get()), Runtime.getRuntime().maxMemory()),
+                options);
         job.begin(sharedRuns, steps);
         var _ = cancelled.thenRun(job::cancel);
         return job.result()

@@ -1,7 +1,5 @@
 package org.reachline.cluster.process;
 
-import org.reachline.task.MemoryPool;
-
 /** One node's part of a machine that it shares with others. */
 record NodeShare(int threads, long memoryBytes) {
     private static final double USABLE_MEMORY = 0.75;
@@ -10,12 +8,6 @@ record NodeShare(int threads, long memoryBytes) {
     private static final long OVERHEAD_BYTES = 256 << 20;
 
     private static final long LEAST_MEMORY_BYTES = 64 << 20;
-
-    /** Room on the heap for models, and for the catalog. It is taken only when it is needed. */
-    private static final long SPARE_HEAP_BYTES = 768 << 20;
-
-    /** A larger heap would need wide pointers. */
-    private static final long LARGEST_HEAP_BYTES = 30L << 30;
 
     /** The young generation is soon all resident, so it is small on a small node. */
     private static final int YOUNG_FRACTION = 16;
@@ -32,11 +24,10 @@ record NodeShare(int threads, long memoryBytes) {
                 layout.memoryBytes() == 0 ? fairBytes : layout.memoryBytes());
     }
 
-    /** Returns the flags that make a JVM size itself for this share and not for the machine. */
+    /** Returns the flags that make a JVM size itself for this share and not for the machine. The launcher limits its heap. */
     String javaOptions() {
         long youngBytes = Math.clamp(memoryBytes / YOUNG_FRACTION, LEAST_YOUNG_BYTES, threads * YOUNG_BYTES_PER_THREAD);
-        long heapBytes = Math.min(MemoryPool.heapFor(memoryBytes) + SPARE_HEAP_BYTES, LARGEST_HEAP_BYTES);
-        return "-XX:ActiveProcessorCount=%d -Xmn%dm -Xms%dm -Xmx%dm"
-                .formatted(threads, youngBytes >> 20, (2 * youngBytes) >> 20, heapBytes >> 20);
+        return "-XX:ActiveProcessorCount=%d -Xmn%dm -Xms%dm"
+                .formatted(threads, youngBytes >> 20, (2 * youngBytes) >> 20);
     }
 }

@@ -32,7 +32,7 @@ that the library's own source or Javadoc was read, and "run" that the product wa
 | Jackson | Its limit of 20,000,000 characters on a string does not apply to Base64 | Run with a file of 17 MB |
 | Ratis | No path in the server ends the process | Source |
 | Woodstox | With DTDs off, an external entity is an error | Run |
-| JDK | An arena's memory is zeroed, and counts against `MaxDirectMemorySize`, which the launcher lifts | Source |
+| JDK | An arena's memory is zeroed. Only an automatic one counts against `MaxDirectMemorySize`, and the tables use none | Source |
 | JDK | Closing any channel of a file may drop all locks on it, so the lock file is opened in one place | Source |
 
 Netty's TLS handler and byte decoder were read only from the calling side.

@@ -28,3 +28,10 @@ no memory limit from the kernel.
 
 The guarantee has a gap: garbage can grow the heap between two requests to the pool. Compressed pointers still limit the heap, and
 so clock sets, to 32 GiB.
+
+## A heap that follows `--memory`
+
+With a small `--memory` the heap could still take 75% of the machine, and filled with garbage and with what no account covers: 4,063 MiB
+were resident for `oneshot_1000` under `512m`. The launcher now gives `ErgoHeapSizeLimit`, which unlike `-Xmx` keeps the other two limits and
+gives way to a user's flag. It also fixes the young part, since an eighth of a large heap would be most of the excess.
+Under `512m`, the largest peak of three hard models was 1,010 MiB, with tables off the heap and garbage on it.

@@ -26,12 +26,16 @@ final class RetryPolicy {
     /** On this many times the cores that it has filled, a run starts at two thirds full, and can grow in place. */
     private static final double MEMORY_GROWTH = 1.5;
 
+    /** If more nodes took it no further, nothing tells what it needs, and few steps should lead to all of them. */
+    private static final double BLIND_MEMORY_GROWTH = 4;
+
     private int spent;
     private int sinceCheckpoint;
     private long retryAtMillis = Long.MIN_VALUE;
     private int narrowedCores;
     private long narrowedUntilMillis = Long.MIN_VALUE;
     private int coresForMemory;
+    private long statesWhenFull = -1;
     private int nodesTooFew;
     private boolean maySpill;
 
@@ -76,7 +80,9 @@ final class RetryPolicy {
             coresForMemory = filledCores;
             return true;
         }
-        coresForMemory = (int) Math.ceil(MEMORY_GROWTH * filledCores);
+        double growth = attempt.progress.states() > statesWhenFull ? MEMORY_GROWTH : BLIND_MEMORY_GROWTH;
+        statesWhenFull = Math.max(statesWhenFull, attempt.progress.states());
+        coresForMemory = (int) Math.ceil(growth * filledCores);
         nodesTooFew = moreNodesToBeHad ? filled.size() : 0;
         boolean again = moreNodesToBeHad || !maySpill;
         maySpill |= !moreNodesToBeHad;

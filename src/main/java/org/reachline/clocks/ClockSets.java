@@ -25,6 +25,7 @@ public final class ClockSets {
     private final NodeStore store;
     private final EntryStack stack;
     private final UniqueNodes unique;
+    private final Promoter promoter;
     private final Unions unions;
     private final Projector projector;
     private final TimeElapse elapse;
@@ -40,6 +41,7 @@ public final class ClockSets {
         store = new NodeStore(memory);
         stack = new EntryStack(memory);
         unique = new UniqueNodes(store, memory);
+        promoter = new Promoter(store, unique, memory);
         unions = new Unions(store, stack, memory);
         projector = new Projector(store, stack, unions, memory);
         elapse = new TimeElapse(store, stack, unions, memory);
@@ -186,7 +188,7 @@ public final class ClockSets {
 
     /** Returns the lasting form of a set. Equal sets have the same one. */
     public int intern(int set) {
-        return unique.intern(set);
+        return promoter.intern(set);
     }
 
     public static boolean isInterned(int set) {

@@ -40,6 +40,14 @@ final class EntryStack {
         }
     }
 
+    /** Returns the entries, with room for so many above the top. */
+    long[] room(int count) {
+        if (count > entries.length - top) {
+            entries = memory.resize(entries, 2L * top + 2L * count);
+        }
+        return entries;
+    }
+
     void push(long entry) {
         if (top == entries.length) {
             entries = memory.resize(entries, 2L * top);

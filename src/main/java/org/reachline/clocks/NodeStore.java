@@ -174,8 +174,16 @@ final class NodeStore {
     static long hash(long[] entries, int from, int length) {
         long hash = 0;
         for (int index = from; index < from + length; index++) {
-            hash = (Long.rotateLeft(hash, 21) + entries[index]) * 0x9E3779B97F4A7C15L;
+            hash = mix(hash, entries[index]);
         }
+        return finish(hash);
+    }
+
+    static long mix(long hash, long entry) {
+        return (Long.rotateLeft(hash, 21) + entry) * 0x9E3779B97F4A7C15L;
+    }
+
+    static long finish(long hash) {
         return ((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE | 1L << 31;
     }
 

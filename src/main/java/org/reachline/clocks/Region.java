@@ -43,6 +43,11 @@ final class Region {
         return (page + 1) << PAGE_BITS;
     }
 
+    /** Lies above every node, and above none that is added later. */
+    int nextAddress() {
+        return used < Math.min(capacity, PAGE_WORDS) ? page << PAGE_BITS | used : endAddress();
+    }
+
     /** Returns the address of this many free words, above all earlier ones. */
     int allocate(int words) {
         if (words > capacity - used) {

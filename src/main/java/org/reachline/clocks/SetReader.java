@@ -58,7 +58,7 @@ public final class SetReader implements ClockSets.Roots {
             end += shape >>> 1;
             stack.append(base, end, (shape & 1) == 1 ? EMPTY : read(in));
         }
-        return remember(unique.intern(stack, base, 0));
+        return remember(unique.intern(stack, base));
     }
 
     private int remember(int set) {

@@ -48,6 +48,17 @@ final class EntryStack {
         return entries;
     }
 
+    /**
+     * Begins a node that is built by {@link Sets#append}, with a gap up to {@code from} and room for so many more entries.
+     * Returns its base. The node stays in the array that is {@link #entries} now, even if the stack grows meanwhile.
+     */
+    int begin(long from, int count) {
+        int base = top;
+        room(count + 1)[base] = entry(from, EMPTY);
+        top = base + count + 1;
+        return base;
+    }
+
     void push(long entry) {
         if (top == entries.length) {
             entries = memory.resize(entries, 2L * top);

@@ -97,29 +97,41 @@ final class NodeStore {
 
     /** Pops the entries from {@code base} on, and returns the set that has them. */
     int make(EntryStack stack, int base) {
-        long[] entries = stack.entries;
-        int limit = stack.top;
+        int last = stack.top - 1;
         stack.top = base;
-        if (limit > base && child(entries[limit - 1]) == EMPTY) {
-            limit--;
-        }
-        int length = limit - base;
-        if (length == 0) {
+        return last < base ? EMPTY : make(stack.entries, base, last);
+    }
+
+    /** Returns the set with the entries from {@code base} to {@code last}. The first may be a gap of no values. */
+    int make(long[] entries, int base, int last) {
+        int limit = last + (-child(entries[last]) >>> 31);
+        if (limit == base) {
             return EMPTY;
         }
-        long last = entries[limit - 1];
-        if (child(last) == UNIT && length <= 2 && end(last) <= LARGEST_IN_LEAF + 1) {
-            return Sets.leaf(length == 1 ? 0 : (int) end(entries[base]), (int) end(last) - 1);
+        int from = base + Long.numberOfLeadingZeros(entries[base]) / Long.SIZE;
+        int length = limit - from;
+        long top = entries[limit - 1];
+        if (child(top) == UNIT && length <= 2 && end(top) <= LARGEST_IN_LEAF + 1) {
+            return Sets.leaf(length == 1 ? 0 : (int) end(entries[from]), (int) end(top) - 1);
         }
-        long hash = hash(entries, base, length);
+        int address = young.peek(HEADER_WORDS + length);
+        long[] words = page(address);
+        long hash = 0;
+        for (int index = from, at = first(address); index < limit; index++) {
+            long entry = entries[index];
+            words[at++] = entry;
+            hash = mix(hash, entry);
+        }
+        hash = finish(hash);
         int slot = (int) hash & recent.length - 1;
         long known = recent[slot];
-        if (known >>> Integer.SIZE == hash && has((int) known, entries, base, length)) {
+        if (known >>> Integer.SIZE == hash && has((int) known, entries, from, length)) {
             return (int) known;
         }
-        int address = write(young, entries, base, length, 0);
         recent[slot] = hash << Integer.SIZE | address;
-        return address;
+        words[offset(address)] = header(length);
+        words[offset(address) + 1] = 0;
+        return young.allocate(HEADER_WORDS + length);
     }
 
     /** Returns the number of a set's members. Throws {@link ArithmeticException} if they overflow a long. */

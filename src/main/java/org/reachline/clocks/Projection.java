@@ -17,6 +17,14 @@ public final class Projection {
     final long cap;
     final Projection next;
 
+    /** Whether it turns a leaf into a leaf, or drops it. */
+    final boolean fitsLeaf;
+
+    // The bounds as far as they matter to a leaf.
+    private final int leafLow;
+    private final int leafHigh;
+    private final int leafCap;
+
     enum Kind {
         /** Keeps the values in the guard, with those above the cap lowered to it. */
         KEEP,
@@ -37,5 +45,17 @@ public final class Projection {
         high = guard.high();
         this.cap = cap;
         this.next = next == null ? this : next;
+        fitsLeaf = this.next.id == 0 && (kind == Kind.KEEP || kind == Kind.DROP);
+        leafLow = (int) Math.min(low, Sets.LARGEST_IN_LEAF + 1);
+        leafHigh = (int) Math.min(high, Sets.LARGEST_IN_LEAF);
+        leafCap = (int) Math.min(cap, Sets.LARGEST_IN_LEAF);
+    }
+
+    /** It {@link #fitsLeaf}. */
+    int applyToLeaf(int leaf) {
+        int least = Math.max(Sets.low(leaf), leafLow);
+        int most = Math.min(Sets.high(leaf), leafHigh);
+        int image = kind == Kind.DROP ? Sets.UNIT : Sets.leaf(Math.min(least, leafCap), Math.min(most, leafCap));
+        return image & ~(most - least >> 31);
     }
 }

@@ -4,13 +4,11 @@ import static org.reachline.clocks.NodeStore.FIRST_OPERAND;
 import static org.reachline.clocks.NodeStore.first;
 import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
-import static org.reachline.clocks.Sets.LARGEST_IN_LEAF;
 import static org.reachline.clocks.Sets.LEAF;
-import static org.reachline.clocks.Sets.UNIT;
+import static org.reachline.clocks.Sets.append;
 import static org.reachline.clocks.Sets.child;
 import static org.reachline.clocks.Sets.end;
 
-import org.reachline.clocks.Projection.Kind;
 import org.reachline.task.MemoryAccount;
 
 /** Applies {@link Projection}s. One thread uses it at a time. */
@@ -31,14 +29,15 @@ final class Projector {
         cache.clear(cacheBits);
     }
 
-    /** The set is not empty. {@code copied} is the value that a level above has handed down. */
+    /** {@code copied} is the value that a level above has handed down. */
     int project(int set, Projection step, long copied) {
-        if (step == Projection.IDENTITY) {
+        if (set == EMPTY || step == Projection.IDENTITY) {
             return set;
         }
-        if (set >= LEAF && step.next == Projection.IDENTITY && step.kind != Kind.PASTE) {
-            return projectLeaf(set, step);
-        }
+        return set >= LEAF && step.fitsLeaf ? step.applyToLeaf(set) : projectNode(set, step, copied);
+    }
+
+    private int projectNode(int set, Projection step, long copied) {
         long key = OperationCache.key(set, step.id);
         int slot = cache.slot(key + (copied << 13));
         if (cache.holds(slot, key) && end(cache.value(slot)) == copied) {
@@ -46,7 +45,7 @@ final class Projector {
         }
         int result = switch (step.kind) {
             case KEEP -> keep(set, step, copied);
-            case DROP -> drop(set, step, copied);
+            case DROP -> drop(set, step.low, step, copied);
             case COPY -> copy(set, step);
             case PASTE -> paste(set, step, copied);
         };
@@ -79,71 +78,67 @@ final class Projector {
         return any;
     }
 
-    private static int projectLeaf(int leaf, Projection step) {
-        long low = Math.max(Sets.low(leaf), step.low);
-        long high = Math.min(Sets.high(leaf), step.high);
-        if (low > high) {
-            return EMPTY;
-        }
-        long cap = Math.min(step.cap, LARGEST_IN_LEAF);
-        return step.kind == Kind.DROP ? UNIT : Sets.leaf((int) Math.min(low, cap), (int) Math.min(high, cap));
-    }
-
     private int keep(int set, Projection step, long copied) {
         int address = store.open(set, FIRST_OPERAND);
         long[] words = store.page(address);
         int limit = limit(words, address);
-        int base = stack.top;
-        int capped = EMPTY;
-        long from = 0;
-        for (int index = first(address); index < limit && from <= step.high; index++) {
-            long entry = words[index];
-            long low = Math.max(from, step.low);
-            long end = Math.min(end(entry), step.high + 1);
-            if (child(entry) != EMPTY && low < end) {
-                int below = project(child(entry), step.next, copied);
-                if (end > step.cap) {
-                    capped = unions.union(capped, below);
-                    end = step.cap;
-                }
-                if (low < end) {
-                    stack.put(base, low, end, below);
-                }
-            }
-            from = end(entry);
+        long ownEnd = end(words[limit - 1]);
+        if (ownEnd <= step.low) {
+            return EMPTY;
         }
-        stack.put(base, step.cap, step.cap + 1, capped);
-        return store.make(stack, base);
+        int index = first(address);
+        int changes = 0;
+        for (; end(words[index]) <= step.low; index++) {
+            changes |= child(words[index]);
+        }
+        int base = stack.begin(Math.min(step.low, step.cap), limit - index + 1);
+        long[] entries = stack.entries;
+        int last = base;
+        long keptEnd = Math.min(Math.min(step.high + 1, step.cap), ownEnd);
+        for (long end = step.low; end < keptEnd; index++) {
+            long entry = words[index];
+            int below = project(child(entry), step.next, copied);
+            changes |= below ^ child(entry);
+            end = Math.min(end(entry), keptEnd);
+            last = append(entries, last, end, below);
+        }
+        if (step.cap < ownEnd && step.cap <= step.high) {
+            last = append(entries, last, step.cap + 1, drop(set, Math.max(step.low, step.cap), step, copied));
+        }
+        stack.top = base;
+        return changes == 0 && keptEnd == ownEnd && step.low == 0 ? set : store.make(entries, base, last);
     }
 
-    private int drop(int set, Projection step, long copied) {
+    /** Unites the images of the children from a value up to the end of the guard, in pairs, which keeps the operands small. */
+    private int drop(int set, long low, Projection step, long copied) {
         int address = store.open(set, FIRST_OPERAND);
         long[] words = store.page(address);
         int limit = limit(words, address);
-        int base = stack.top;
-        long from = 0;
-        for (int index = first(address); index < limit && from <= step.high; index++) {
-            long entry = words[index];
-            from = end(entry);
-            if (child(entry) != EMPTY && from > step.low) {
-                stack.append(base, 0, project(child(entry), step.next, copied));
-            }
+        if (end(words[limit - 1]) <= low) {
+            return EMPTY;
         }
-        return uniteChildren(base);
-    }
-
-    /** Pops the entries from {@code base} on, and unites their children in pairs, which keeps the operands small. */
-    private int uniteChildren(int base) {
-        int count = stack.top - base;
+        int index = first(address);
+        while (end(words[index]) <= low) {
+            index++;
+        }
+        int base = stack.begin(0, limit - index);
+        long[] images = stack.entries;
+        int count = 0;
+        for (long from = low; index < limit && from <= step.high; index++) {
+            long entry = words[index];
+            int image = project(child(entry), step.next, copied);
+            images[base + count] = image;
+            count += -image >>> 31;
+            from = end(entry);
+        }
         for (; count > 1; count = (count + 1) / 2) {
-            for (int index = 0; index < count; index += 2) {
-                int partner = index + 1 < count ? child(stack.entries[base + index + 1]) : EMPTY;
-                int united = unions.union(child(stack.entries[base + index]), partner);
-                stack.entries[base + index / 2] = united;
+            images[base + count] = EMPTY;
+            for (int pair = 0; pair < count; pair += 2) {
+                images[base + pair / 2] = unions.union((int) images[base + pair], (int) images[base + pair + 1]);
             }
         }
         stack.top = base;
-        return count == 0 ? EMPTY : child(stack.entries[base]);
+        return (int) images[base];
     }
 
     private int copy(int set, Projection step) {

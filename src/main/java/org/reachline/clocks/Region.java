@@ -48,6 +48,14 @@ final class Region {
         return used < Math.min(capacity, PAGE_WORDS) ? page << PAGE_BITS | used : endAddress();
     }
 
+    /** Returns the address that {@link #allocate} will, if it is asked for this many words next. */
+    int peek(int words) {
+        if (words > capacity - used) {
+            turnPage(words);
+        }
+        return page << PAGE_BITS | used;
+    }
+
     /** Returns the address of this many free words, above all earlier ones. */
     int allocate(int words) {
         if (words > capacity - used) {

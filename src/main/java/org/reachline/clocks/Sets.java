@@ -40,6 +40,16 @@ public final class Sets {
         return leaf & LARGEST_IN_LEAF;
     }
 
+    /**
+     * Writes an entry after the one at {@code last}, or over it if they have the same child, and returns where. It takes no
+     * branch, since the processor could not guess it.
+     */
+    static int append(long[] entries, int last, long end, int child) {
+        int at = last + (-(child(entries[last]) ^ child) >>> 31);
+        entries[at] = entry(end, child);
+        return at;
+    }
+
     static long entry(long end, int child) {
         return end << Integer.SIZE | child;
     }

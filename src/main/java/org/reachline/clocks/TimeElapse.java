@@ -9,6 +9,7 @@ import static org.reachline.clocks.Sets.LARGEST_IN_LEAF;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.REST;
 import static org.reachline.clocks.Sets.UNIT;
+import static org.reachline.clocks.Sets.append;
 import static org.reachline.clocks.Sets.child;
 import static org.reachline.clocks.Sets.end;
 
@@ -134,16 +135,22 @@ final class TimeElapse {
 
     /** Lets the members at which time may pass wait. The wait is 1, or so short that nothing happens during it. */
     private int shift(int set, WaitRule rule, long wait) {
-        if (set == UNIT) {
-            return UNIT;
+        if (set <= UNIT) {
+            return set;
         }
-        if (set >= LEAF && Sets.high(set) < rule.simpleEnd && rule.stop <= LARGEST_IN_LEAF) {
-            long high = Math.min(Sets.high(set), rule.firstDue - 1);
-            return Sets.low(set) > high
-                    ? EMPTY
-                    : Sets.leaf(
-                            (int) Math.min(Sets.low(set) + wait, rule.stop), (int) Math.min(high + wait, rule.stop));
-        }
+        return set >= LEAF && Sets.high(set) < rule.simpleEnd && rule.stop <= LARGEST_IN_LEAF
+                ? shiftLeaf(set, rule, (int) Math.min(wait, LARGEST_IN_LEAF))
+                : shiftCached(set, rule, wait);
+    }
+
+    private static int shiftLeaf(int leaf, WaitRule rule, int wait) {
+        int low = Sets.low(leaf);
+        int high = (int) Math.min(Sets.high(leaf), rule.firstDue - 1);
+        int stop = (int) rule.stop;
+        return Sets.leaf(Math.min(low + wait, stop), Math.min(high + wait, stop)) & ~(high - low >> 31);
+    }
+
+    private int shiftCached(int set, WaitRule rule, long wait) {
         long key = OperationCache.key(set, rule.id);
         int slot = cache.slot(key + (wait << 13));
         if (cache.holds(slot, key) && end(cache.value(slot)) == wait) {
@@ -158,30 +165,28 @@ final class TimeElapse {
         int address = store.open(set, FIRST_OPERAND);
         long[] words = store.page(address);
         int limit = limit(words, address);
-        int base = stack.top;
+        int index = first(address);
+        int base = stack.begin(Math.min(wait, rule.stop), limit - index + rule.ends.length);
+        long[] entries = stack.entries;
+        int last = base;
         int stopped = EMPTY;
         int span = 0;
-        long from = 0;
-        for (int index = first(address); index < limit; index++) {
+        do {
             long entry = words[index];
-            while (child(entry) != EMPTY && from < end(entry)) {
-                while (rule.ends[span] <= from) {
-                    span++;
-                }
-                long end = Math.min(end(entry), rule.ends[span]);
-                WaitRule below = rule.below[span];
-                int later = below == null ? EMPTY : shift(child(entry), below, wait);
-                if (end + wait > rule.stop) {
-                    stopped = unions.union(stopped, later);
-                }
-                if (from + wait < rule.stop) {
-                    stack.put(base, from + wait, Math.min(end + wait, rule.stop), later);
-                }
-                from = end;
+            WaitRule below = rule.below[span];
+            int later = below == null ? EMPTY : shift(child(entry), below, wait);
+            long lead = end(entry) - rule.ends[span];
+            long end = rule.ends[span] + (lead & lead >> 63) + wait;
+            if (end <= rule.stop) {
+                last = append(entries, last, end, later);
+            } else {
+                stopped = unions.union(stopped, later);
+                last = end(entries[last]) < rule.stop ? append(entries, last, rule.stop, later) : last;
             }
-            from = end(entry);
-        }
-        stack.put(base, rule.stop, rule.stop + 1, stopped);
-        return store.make(stack, base);
+            index += (int) (lead - 1 >>> 63);
+            span += (int) (~lead >>> 63);
+        } while (index < limit);
+        stack.top = base;
+        return store.make(entries, base, stopped == EMPTY ? last : append(entries, last, rule.stop + 1, stopped));
     }
 }

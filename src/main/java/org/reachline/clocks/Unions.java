@@ -8,8 +8,10 @@ import static org.reachline.clocks.NodeStore.limit;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.REST;
+import static org.reachline.clocks.Sets.append;
 import static org.reachline.clocks.Sets.child;
 import static org.reachline.clocks.Sets.end;
+import static org.reachline.clocks.Sets.entry;
 import static org.reachline.clocks.Sets.high;
 import static org.reachline.clocks.Sets.leaf;
 import static org.reachline.clocks.Sets.low;
@@ -20,14 +22,12 @@ import org.reachline.task.MemoryAccount;
 final class Unions {
     private final NodeStore store;
     private final EntryStack stack;
-    private final EntryStack changes;
     private final OperationCache united;
     private final OperationCache added;
 
     Unions(NodeStore store, EntryStack stack, MemoryAccount memory) {
         this.store = store;
         this.stack = stack;
-        changes = new EntryStack(memory);
         united = new OperationCache(memory);
         added = new OperationCache(memory);
     }
@@ -38,16 +38,17 @@ final class Unions {
     }
 
     int union(int one, int other) {
-        if (one == other || other == EMPTY) {
-            return one;
+        int lower = Math.min(one, other);
+        int upper = Math.max(one, other);
+        if (lower == EMPTY || lower == upper) {
+            return upper;
         }
-        return one == EMPTY ? other : unionOfOrdered(Math.min(one, other), Math.max(one, other));
+        return lower >= LEAF && low(upper) <= high(lower) + 1
+                ? lower - high(lower) + Math.max(high(lower), high(upper))
+                : uniteNodes(lower, upper);
     }
 
-    private int unionOfOrdered(int one, int other) {
-        if (one >= LEAF) {
-            return low(other) <= high(one) + 1 ? leaf(low(one), Math.max(high(one), high(other))) : merge(one, other);
-        }
+    private int uniteNodes(int one, int other) {
         long key = OperationCache.key(one, other);
         int slot = united.slot(key);
         if (united.holds(slot, key)) {
@@ -67,38 +68,53 @@ final class Unions {
         int rightLimit = limit(rightWords, right);
         left = first(left);
         right = first(right);
-        int base = stack.top;
+        int base = stack.begin(0, leftLimit - left + rightLimit - right);
+        long[] entries = stack.entries;
+        int last = base;
         int differsFromOne = 0;
         int differsFromOther = 0;
-        while (left < leftLimit || right < rightLimit) {
-            long leftEntry = left < leftLimit ? leftWords[left] : REST;
-            long rightEntry = right < rightLimit ? rightWords[right] : REST;
-            long end = Math.min(end(leftEntry), end(rightEntry));
+        do {
+            long leftEntry = leftWords[left];
+            long rightEntry = rightWords[right];
             int child = union(child(leftEntry), child(rightEntry));
             differsFromOne |= child ^ child(leftEntry);
             differsFromOther |= child ^ child(rightEntry);
-            stack.append(base, end, child);
-            left += end(leftEntry) == end ? 1 : 0;
-            right += end(rightEntry) == end ? 1 : 0;
+            long lead = end(leftEntry) - end(rightEntry);
+            last = append(entries, last, end(rightEntry) + (lead & lead >> 63), child);
+            left += (int) (lead - 1 >>> 63);
+            right += (int) (~lead >>> 63);
+        } while ((left - leftLimit & right - rightLimit) < 0);
+        stack.top = base;
+        if ((differsFromOne | rightLimit - right) == 0) {
+            return one;
         }
-        if (differsFromOne == 0 || differsFromOther == 0) {
-            stack.top = base;
-            return differsFromOne == 0 ? one : other;
+        if ((differsFromOther | leftLimit - left) == 0) {
+            return other;
         }
-        return store.make(stack, base);
+        last = left < leftLimit ? appendAll(entries, last, leftWords, left, leftLimit) : appendAll(entries, last, rightWords, right, rightLimit);
+        return store.make(entries, base, last);
+    }
+
+    private static int appendAll(long[] entries, int last, long[] words, int from, int limit) {
+        int at = last;
+        for (int index = from; index < limit; index++) {
+            at = append(entries, at, end(words[index]), child(words[index]));
+        }
+        return at;
     }
 
     /** Returns, in one pass, the union in the high half and the members that {@code known} lacked in the low half. */
     long addNew(int known, int offered) {
-        if (known == offered) {
+        if (offered == EMPTY || known == offered) {
             return pair(known, EMPTY);
         }
         if (known == EMPTY) {
             return pair(offered, offered);
         }
-        if ((known & offered & LEAF) != 0) {
-            return addLeaf(known, offered);
-        }
+        return (known & offered & LEAF) != 0 ? addLeaf(known, offered) : addNodes(known, offered);
+    }
+
+    private long addNodes(int known, int offered) {
         long key = OperationCache.key(known, offered);
         int slot = added.slot(key);
         if (added.holds(slot, key)) {
@@ -132,61 +148,45 @@ final class Unions {
         long[] rightWords = store.page(right);
         int leftLimit = limit(leftWords, left);
         int rightLimit = limit(rightWords, right);
-        int base = stack.top;
-        int changeBase = changes.top;
-        int differsFromOffered = 0;
-        int at = first(left);
-        long leftEntry = leftWords[at];
-        long from = 0;
-        for (int index = first(right); index < rightLimit; index++) {
-            long rightEntry = rightWords[index];
-            while (child(rightEntry) != EMPTY && from < end(rightEntry)) {
-                while (end(leftEntry) <= from) {
-                    leftEntry = ++at < leftLimit ? leftWords[at] : REST;
-                }
-                long end = Math.min(end(leftEntry), end(rightEntry));
-                long both = addNew(child(leftEntry), child(rightEntry));
-                differsFromOffered |= (int) both ^ child(rightEntry);
-                if ((int) both != EMPTY) {
-                    stack.put(base, from, end, (int) both);
-                    changes.put(changeBase, from, end, (int) (both >>> Integer.SIZE));
-                }
-                from = end;
-            }
-            from = end(rightEntry);
+        int leftFirst = first(left);
+        left = leftFirst;
+        right = first(right);
+        long from = child(rightWords[right]) == EMPTY ? end(rightWords[right++]) : 0;
+        while (left < leftLimit && end(leftWords[left]) < from) {
+            left++;
         }
-        if (stack.top == base) {
+        int skipped = left - leftFirst;
+        int room = leftLimit - left + rightLimit - right + 1;
+        int freshBase = stack.begin(from, 2 * room + skipped);
+        long[] entries = stack.entries;
+        int fresh = freshBase;
+        int unionBase = freshBase + room;
+        int union = unionBase + skipped;
+        long straddling = left < leftLimit && from > 0 ? leftWords[left] : REST;
+        entries[union] = entry(from, child(straddling));
+        left += end(straddling) == from ? 1 : 0;
+        int differsFromOffered = 0;
+        do {
+            long leftEntry = left < leftLimit ? leftWords[left] : REST;
+            long rightEntry = rightWords[right];
+            long both = addNew(child(leftEntry), child(rightEntry));
+            differsFromOffered |= (int) both ^ child(rightEntry);
+            long lead = end(leftEntry) - end(rightEntry);
+            long end = end(rightEntry) + (lead & lead >> 63);
+            fresh = append(entries, fresh, end, (int) both);
+            union = append(entries, union, end, (int) (both >>> Integer.SIZE));
+            left += (int) (lead - 1 >>> 63);
+            right += (int) (~lead >>> 63);
+        } while (right < rightLimit);
+        stack.top = freshBase;
+        if (fresh == freshBase) {
             return pair(known, EMPTY);
         }
-        int fresh = differsFromOffered == 0 ? offered : store.make(stack, base);
-        stack.top = base;
-        return pair(overwrite(leftWords, first(left), leftLimit, changeBase), fresh);
-    }
-
-    /** Pops the changes, and returns the set of some entries in which the changes' children replace theirs. */
-    private int overwrite(long[] words, int at, int limit, int changeBase) {
-        int base = stack.top;
-        long from = 0;
-        for (int index = changeBase; index < changes.top; index++) {
-            long change = changes.entries[index];
-            while (child(change) == EMPTY && from < end(change)) {
-                long entry = at < limit ? words[at++] : REST;
-                from = Math.min(end(entry), end(change));
-                at -= end(entry) > from && entry != REST ? 1 : 0;
-                stack.append(base, from, child(entry));
-            }
-            if (child(change) != EMPTY) {
-                from = end(change);
-                stack.append(base, from, child(change));
-                while (at < limit && end(words[at]) <= from) {
-                    at++;
-                }
-            }
+        for (int index = 0; index < skipped; index++) {
+            entries[unionBase + index] = leftWords[leftFirst + index];
         }
-        for (; at < limit; at++) {
-            stack.append(base, end(words[at]), child(words[at]));
-        }
-        changes.top = changeBase;
-        return store.make(stack, base);
+        return pair(
+                store.make(entries, unionBase, appendAll(entries, union, leftWords, left, leftLimit)),
+                differsFromOffered == 0 ? offered : store.make(entries, freshBase, fresh));
     }
 }

@@ -8,8 +8,8 @@ package org.reachline.clocks;
 final class CacheSize {
     static final int FIRST_BITS = 9;
 
-    private static final int USUAL_BITS = 12;
-    private static final int MOST_BITS = 17;
+    private static final int USUAL_BITS = Integer.getInteger("u",10);
+    private static final int MOST_BITS = Integer.getInteger("m",10);
     private static final int ENTRIES_PER_WORD = 8;
 
     private int bits = FIRST_BITS;

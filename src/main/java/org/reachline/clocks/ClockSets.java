@@ -16,7 +16,7 @@ import org.reachline.task.MemoryAccount;
  */
 public final class ClockSets {
     private static final int FIRST_YOUNG_WORDS = 1 << 12;
-    private static final int MOST_YOUNG_WORDS = 1 << 17;
+    private static final int MOST_YOUNG_WORDS = 1 << Integer.getInteger("y",15);
     private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
     private static final int LEAST_WORDS_IF_SHORT = 1 << 14;
     private static final int GROWTH_BEFORE_COLLECTION = 3;
@@ -244,6 +244,7 @@ public final class ClockSets {
     /** Frees all sets but the roots, which are updated several times. */
     public void collect(Roots roots) {
         dropYoung();
+        promoter.forget();
         Compactor.compact(store, unique, roots, memory);
         liveWords = store.old.usedWords();
     }

@@ -222,7 +222,7 @@ final class NodeStore {
         return address;
     }
 
-    private static long header(int length) {
+    static long header(int length) {
         return (long) length << Integer.SIZE;
     }
 }

@@ -17,16 +17,10 @@ import org.reachline.task.MemoryAccount;
  * their waits for memory can overlap.
  */
 final class Promoter {
-    /** Stands for the copy of a node that is listed. */
-    private static final int LISTED = 1;
-
     private final NodeStore store;
     private final UniqueNodes unique;
     private final EntryStack stack;
-    private final int[] listed = new int[Prefetch.AT_ONCE];
-    private final int[] hashes = new int[Prefetch.AT_ONCE];
-    private int listedCount;
-    private int hashCount;
+    private final long[] recent = new long[1 << X.B];
 
     Promoter(NodeStore store, UniqueNodes unique, MemoryAccount memory) {
         this.store = store;
@@ -34,74 +28,50 @@ final class Promoter {
         stack = new EntryStack(memory);
     }
 
+    void forget() { java.util.Arrays.fill(recent, 0); }
+
     /** Returns the set that is equal to this one, and has no young node. */
     int intern(int set) {
         if (!isYoung(set)) {
             return set;
         }
-        if (copyOf(set) == 0) {
-            list(set);
-            copyListed();
-        }
-        return copyOf(set);
-    }
-
-    private int copyOf(int address) {
-        return (int) store.page(address)[offset(address)];
-    }
-
-    private void list(int address) {
-        long[] words = store.page(address);
-        boolean settled = true;
-        long hash = 0;
-        for (int index = first(address), limit = limit(words, address); index < limit; index++) {
-            int child = child(words[index]);
-            hash = NodeStore.mix(hash, words[index]);
-            if (isYoung(child)) {
-                settled = false;
-                if (copyOf(child) == 0) {
-                    list(child);
-                }
-            }
-        }
-        if (settled) {
-            hashes[hashCount++] = (int) NodeStore.finish(hash);
-        }
-        words[offset(address)] |= LISTED;
-        listed[listedCount++] = address;
-        if (listedCount == listed.length) {
-            copyListed();
-        }
-    }
-
-    private void copyListed() {
-        if (hashCount > 1) {
-            unique.prefetch(hashes, hashCount);
-        }
-        for (int index = 0; index < listedCount; index++) {
-            copy(listed[index]);
-        }
-        listedCount = 0;
-        hashCount = 0;
+        int copy = (int) store.page(set)[offset(set)];
+        return copy != 0 ? copy : copy(set);
     }
 
     /** Children that were distinct may have the same copy, so entries may join. */
-    private void copy(int address) {
+    private int copy(int address) {
         long[] words = store.page(address);
         int limit = limit(words, address);
-        long[] entries = stack.room(limit - first(address));
-        int length = 0;
-        int previous = -1;
+        int base = stack.begin(0, limit - first(address));
+        long[] entries = stack.entries;
+        int last = base;
         int latest = 0;
         for (int index = first(address); index < limit; index++) {
-            int child = child(words[index]);
-            child = isYoung(child) ? copyOf(child) : child;
-            length += child == previous ? 0 : 1;
-            entries[length - 1] = entry(end(words[index]), child);
+            int child = intern(child(words[index]));
+            last = Sets.append(entries, last, end(words[index]), child);
             latest = Math.max(latest, UniqueNodes.rank(child));
-            previous = child;
         }
-        int hash = (int) NodeStore.hash(entries, 0, length);
-        words[offset(address)] ^= LISTED ^ unique.intern(entries, 0, length, hash, latest, words[offset(address) + 1]);
+        stack.top = base;
+        int from = base + Long.numberOfLeadingZeros(entries[base]) / Long.SIZE;
+        int length = last + 1 - from;
+        long size = words[offset(address) + 1];
+        int copy;
+        if (X.A == 1) {
+            copy = unique.intern(entries, from, length, (int) NodeStore.hash(entries, from, length), latest, size);
+        } else if (X.B == 0) {
+            copy = store.write(store.old, entries, from, length, size);
+        } else {
+            long hash = NodeStore.hash(entries, from, length);
+            int slot = (int) hash & recent.length - 1;
+            if (recent[slot] >>> 32 == hash && store.has((int) recent[slot], entries, from, length)) {
+                copy = (int) recent[slot];
+            } else {
+                copy = store.write(store.old, entries, from, length, size);
+                recent[slot] = hash << 32 | copy;
+            }
+        }
+        words[offset(address)] |= copy;
+        return copy;
     }
 }

@@ -56,11 +56,15 @@ final class UniqueNodes {
         long[] entries = source.entries;
         int length = source.top - base;
         source.top = base;
+        return intern(entries, base, length, (int) NodeStore.hash(entries, base, length), latest(entries, base, base + length), 0);
+    }
+
+    static int latest(long[] entries, int from, int limit) {
         int latest = 0;
-        for (int index = base; index < base + length; index++) {
+        for (int index = from; index < limit; index++) {
             latest = Math.max(latest, rank(child(entries[index])));
         }
-        return intern(entries, base, length, (int) NodeStore.hash(entries, base, length), latest, 0);
+        return latest;
     }
 
     /** Orders children so that leaves come first, and then nodes by their addresses. */
@@ -94,25 +98,17 @@ final class UniqueNodes {
         return address;
     }
 
-    /** Indexes the old nodes anew, after they have moved to these addresses. */
-    void rebuild(int[] addresses) {
-        count = addresses.length;
-        long roomy = Math.max(FEWEST_SLOTS, 8L * Integer.highestOneBit(count));
-        if (slots.length > roomy) {
+    /** Forgets all nodes, of which the region is empty. About so many will follow. */
+    void clear(int expected) {
+        long roomy = Math.max(FEWEST_SLOTS, 2L * Integer.highestOneBit(expected + expected / 4));
+        if (slots.length > 4 * roomy || slots.length < roomy) {
             memory.free(slots);
             slots = memory.newLongs(roomy);
         } else {
             Arrays.fill(slots, 0);
         }
+        count = 0;
         lateCount = 0;
-        for (int address : addresses) {
-            long[] words = store.page(address);
-            lateHashes[lateCount] = (int) NodeStore.hash(words, first(address), limit(words, address) - first(address));
-            lateAddresses[lateCount++] = address;
-            if (lateCount == lateHashes.length) {
-                moveLateNodes();
-            }
-        }
         moveLateNodes();
     }
 

@@ -8,9 +8,8 @@ package org.reachline.clocks;
 final class CacheSize {
     static final int FIRST_BITS = 9;
 
-    private static final int USUAL_BITS = Integer.getInteger("u",10);
-    private static final int MOST_BITS = Integer.getInteger("m",10);
-    private static final int ENTRIES_PER_WORD = 8;
+    private static final int USUAL_BITS = 10;
+    private static final int MOST_BITS = 17;
 
     private int bits = FIRST_BITS;
     private long operations;
@@ -21,7 +20,7 @@ final class CacheSize {
 
     /** Returns the next size, given how many words of nodes the operations have made since the last call. */
     int next(long words) {
-        long entries = ENTRIES_PER_WORD * words / Math.max(1, operations);
+        long entries = words / Math.max(1, operations);
         operations = 0;
         int wanted = Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(entries), USUAL_BITS, MOST_BITS);
         bits += Integer.signum(wanted - bits);

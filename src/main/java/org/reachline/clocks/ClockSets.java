@@ -16,7 +16,7 @@ import org.reachline.task.MemoryAccount;
  */
 public final class ClockSets {
     private static final int FIRST_YOUNG_WORDS = 1 << 12;
-    private static final int MOST_YOUNG_WORDS = 1 << Integer.getInteger("y",15);
+    private static final int MOST_YOUNG_WORDS = 1 << 15;
     private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
     private static final int LEAST_WORDS_IF_SHORT = 1 << 14;
     private static final int GROWTH_BEFORE_COLLECTION = 3;
@@ -25,7 +25,9 @@ public final class ClockSets {
     private final NodeStore store;
     private final EntryStack stack;
     private final UniqueNodes unique;
-    private final Promoter promoter;
+    private final Merger merger;
+    private final long[] onePair = new long[1];
+    private final long[] interning = new long[Prefetch.AT_ONCE];
     private final Unions unions;
     private final Projector projector;
     private final TimeElapse elapse;
@@ -41,7 +43,7 @@ public final class ClockSets {
         store = new NodeStore(memory);
         stack = new EntryStack(memory);
         unique = new UniqueNodes(store, memory);
-        promoter = new Promoter(store, unique, memory);
+        merger = new Merger(store, unique, memory);
         unions = new Unions(store, stack, memory);
         projector = new Projector(store, stack, unions, memory);
         elapse = new TimeElapse(store, stack, unions, memory);
@@ -58,10 +60,24 @@ public final class ClockSets {
         return unions.union(one, other);
     }
 
-    /** Adds a set that is not empty to another. {@link #unionOf} and {@link #newOf} take the result apart. */
+    /** Adds a set to another, and interns the union. {@link #unionOf} and {@link #newOf} take the result apart. */
     public long addNew(int known, int offered) {
-        cacheSize.countOperation();
-        return unions.addNew(known, offered);
+        onePair[0] = pair(intern(known), offered);
+        merger.merge(onePair, 1, true);
+        return onePair[0];
+    }
+
+    /**
+     * Replaces each {@link #pair} of sets by what {@link #addNew} returns for them. That is much
+     * faster than one at a time. If the new members are not wanted, they are only empty or not.
+     */
+    public void addAll(long[] pairs, int count, boolean newMembersWanted) {
+        for (int index = 0; index < count; index++) {
+            if (!isInterned(unionOf(pairs[index]))) {
+                pairs[index] = pair(intern(unionOf(pairs[index])), newOf(pairs[index]));
+            }
+        }
+        merger.merge(pairs, count, newMembersWanted);
     }
 
     /** Returns what {@link #addNew} does for this union and these new members. */
@@ -188,7 +204,22 @@ public final class ClockSets {
 
     /** Returns the lasting form of a set. Equal sets have the same one. */
     public int intern(int set) {
-        return promoter.intern(set);
+        if (isInterned(set)) {
+            return set;
+        }
+        int copy = store.copyOf(set);
+        return copy != EMPTY ? copy : unionOf(addNew(EMPTY, set));
+    }
+
+    /** Replaces at most {@link Prefetch#AT_ONCE} sets by their lasting forms, which is faster than one at a time. */
+    public void internAll(int[] sets, int count) {
+        for (int index = 0; index < count; index++) {
+            interning[index] = pair(EMPTY, sets[index]);
+        }
+        merger.merge(interning, count, false);
+        for (int index = 0; index < count; index++) {
+            sets[index] = unionOf(interning[index]);
+        }
     }
 
     public static boolean isInterned(int set) {
@@ -210,7 +241,7 @@ public final class ClockSets {
 
     /** Returns a measure of all the work so far: the words of the nodes that were made. */
     public long work() {
-        return droppedWords + store.young.usedWords();
+        return droppedWords + store.young.usedWords() + merger.work();
     }
 
     public long internedWords() {
@@ -244,7 +275,6 @@ public final class ClockSets {
     /** Frees all sets but the roots, which are updated several times. */
     public void collect(Roots roots) {
         dropYoung();
-        promoter.forget();
         Compactor.compact(store, unique, roots, memory);
         liveWords = store.old.usedWords();
     }
@@ -253,6 +283,7 @@ public final class ClockSets {
         droppedWords += store.young.usedWords();
         int cacheBits = cacheSize.next(store.young.usedWords());
         store.dropYoung(cacheBits);
+        merger.forget(cacheBits);
         unions.forget(cacheBits);
         projector.forget(cacheBits);
         elapse.forget(cacheBits);

@@ -24,26 +24,21 @@ final class Compactor {
     private final long[] live;
 
     private final int[] liveBelow;
-    private final UniqueNodes unique;
-    private final int[] batch = new int[Prefetch.AT_ONCE];
-    private final int[] hashes = new int[Prefetch.AT_ONCE];
-    private final boolean[] settled = new boolean[Prefetch.AT_ONCE];
     private int[] newAddresses = {};
-    private int movedCount;
 
-    private Compactor(NodeStore store, UniqueNodes unique, MemoryAccount memory) {
-        this.unique = unique;
+    private Compactor(NodeStore store, MemoryAccount memory) {
         this.store = store;
         live = memory.newLongs(store.old.endAddress() / Long.SIZE);
         liveBelow = memory.newInts(live.length);
     }
 
     static void compact(NodeStore store, UniqueNodes unique, ClockSets.Roots roots, MemoryAccount memory) {
-        Compactor compactor = new Compactor(store, unique, memory);
+        Compactor compactor = new Compactor(store, memory);
         roots.update(compactor::mark);
         compactor.newAddresses = memory.newInts(compactor.markChildren());
         compactor.move();
         roots.update(compactor::moved);
+        unique.rebuild(compactor.newAddresses);
         store.old.trim(store.old.usedWords());
         memory.free(compactor.live);
         memory.free(compactor.liveBelow);
@@ -84,54 +79,25 @@ final class Compactor {
 
     private void move() {
         long[][] pages = store.old.detach();
-        unique.clear(newAddresses.length);
+        int moved = 0;
         for (int page = 0; page < pages.length; page++) {
             int firstBlock = (FIRST_OLD + (page << PAGE_BITS)) / Long.SIZE;
-            int count = 0;
             for (int block = firstBlock; block < firstBlock + NodeStore.PAGE_WORDS / Long.SIZE; block++) {
                 for (long bits = live[block]; bits != 0; bits &= bits - 1) {
-                    batch[count++] = block * Long.SIZE + Long.numberOfTrailingZeros(bits);
-                }
-                if (count > batch.length - Long.SIZE) {
-                    moveBatch(pages[page], count);
-                    count = 0;
+                    newAddresses[moved++] = move(pages[page], block * Long.SIZE + Long.numberOfTrailingZeros(bits));
                 }
             }
-            moveBatch(pages[page], count);
             store.old.recycle(pages[page]);
         }
     }
 
-    /** The hashes of the nodes whose children have all moved are known at once, so their waits for memory can overlap. */
-    private void moveBatch(long[] words, int count) {
-        int hashCount = 0;
-        for (int index = 0; index < count; index++) {
-            int address = batch[index];
-            settled[index] = UniqueNodes.latest(words, first(address), limit(words, address)) < UniqueNodes.rank(batch[0]);
-            if (settled[index]) {
-                hashes[hashCount++] = updateChildren(words, address);
-            }
-        }
-        unique.prefetch(hashes, hashCount);
-        for (int index = 0, hashIndex = 0; index < count; index++) {
-            int address = batch[index];
-            int hash = settled[index] ? hashes[hashIndex++] : updateChildren(words, address);
-            int first = first(address);
-            int limit = limit(words, address);
-            newAddresses[movedCount++] = unique.intern(words, first, limit - first, hash, UniqueNodes.latest(words, first, limit), words[offset(address) + 1]);
-        }
-    }
-
-    /** Returns the node's new hash. Children that were distinct may have become one, so entries may join. */
-    private int updateChildren(long[] words, int address) {
+    private int move(long[] words, int address) {
         int first = first(address);
-        int last = first;
-        words[first] = Sets.entry(Sets.end(words[first]), moved(child(words[first])));
-        for (int index = first + 1, limit = limit(words, address); index < limit; index++) {
-            last = Sets.append(words, last, Sets.end(words[index]), moved(child(words[index])));
+        int limit = limit(words, address);
+        for (int index = first; index < limit; index++) {
+            words[index] = Sets.entry(Sets.end(words[index]), moved(child(words[index])));
         }
-        words[offset(address)] = NodeStore.header(last + 1 - first);
-        return (int) NodeStore.hash(words, first, last + 1 - first);
+        return store.write(store.old, words, first, limit - first, words[offset(address) + 1]);
     }
 
     private int moved(int set) {

@@ -1,7 +1,6 @@
 package org.reachline.clocks;
 
 import static org.reachline.clocks.Sets.EMPTY;
-import static org.reachline.clocks.Sets.LARGEST_IN_LEAF;
 import static org.reachline.clocks.Sets.LEAF;
 import static org.reachline.clocks.Sets.UNIT;
 import static org.reachline.clocks.Sets.child;
@@ -110,9 +109,9 @@ final class NodeStore {
         }
         int from = base + Long.numberOfLeadingZeros(entries[base]) / Long.SIZE;
         int length = limit - from;
-        long top = entries[limit - 1];
-        if (child(top) == UNIT && length <= 2 && end(top) <= LARGEST_IN_LEAF + 1) {
-            return Sets.leaf(length == 1 ? 0 : (int) end(entries[from]), (int) end(top) - 1);
+        int leaf = Sets.asLeaf(entries, from, limit - 1);
+        if (leaf != EMPTY) {
+            return leaf;
         }
         int address = young.peek(HEADER_WORDS + length);
         long[] words = page(address);
@@ -125,13 +124,29 @@ final class NodeStore {
         hash = finish(hash);
         int slot = (int) hash & recent.length - 1;
         long known = recent[slot];
-        if (known >>> Integer.SIZE == hash && has((int) known, entries, from, length)) {
+        // A page that was made longer for this node can hold no other.
+        if (known >>> Integer.SIZE == hash && words.length <= PAGE_WORDS && has((int) known, entries, from, length)) {
             return (int) known;
         }
         recent[slot] = hash << Integer.SIZE | address;
         words[offset(address)] = header(length);
         words[offset(address) + 1] = 0;
         return young.allocate(HEADER_WORDS + length);
+    }
+
+    /** Does as {@link #make}, but returns a given set if it has those entries. */
+    int remake(int likely, long[] entries, int base, int last) {
+        int from = base + Long.numberOfLeadingZeros(entries[base]) / Long.SIZE;
+        return likely < LEAF && has(likely, entries, from, last + 1 - from) ? likely : make(entries, base, last);
+    }
+
+    /** Returns the old copy of a young node, or the empty set if it has none yet. */
+    int copyOf(int address) {
+        return (int) page(address)[offset(address)];
+    }
+
+    void setCopy(int address, int copy) {
+        page(address)[offset(address)] |= copy;
     }
 
     /** Returns the number of a set's members. Throws {@link ArithmeticException} if they overflow a long. */
@@ -162,8 +177,9 @@ final class NodeStore {
     void prefetch(int[] sets, int count) {
         int read = 0;
         for (int index = 0; index < count; index++) {
-            int address = sets[index] < LEAF ? sets[index] : 0;
-            read += (int) page(address)[offset(address) + 1];
+            int address = sets[index] & sets[index] - LEAF >> 31;
+            long[] words = page(address);
+            read += (int) words[offset(address)] + (int) words[Math.min(offset(address) + 7, words.length - 1)];
         }
         prefetch.use(read);
     }
@@ -222,7 +238,7 @@ final class NodeStore {
         return address;
     }
 
-    static long header(int length) {
+    private static long header(int length) {
         return (long) length << Integer.SIZE;
     }
 }

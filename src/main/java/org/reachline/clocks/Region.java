@@ -43,11 +43,6 @@ final class Region {
         return (page + 1) << PAGE_BITS;
     }
 
-    /** Lies above every node, and above none that is added later. */
-    int nextAddress() {
-        return used < Math.min(capacity, PAGE_WORDS) ? page << PAGE_BITS | used : endAddress();
-    }
-
     /** Returns the address that {@link #allocate} will, if it is asked for this many words next. */
     int peek(int words) {
         if (words > capacity - used) {
@@ -58,10 +53,7 @@ final class Region {
 
     /** Returns the address of this many free words, above all earlier ones. */
     int allocate(int words) {
-        if (words > capacity - used) {
-            turnPage(words);
-        }
-        int address = page << PAGE_BITS | used;
+        int address = peek(words);
         used += words;
         return address;
     }

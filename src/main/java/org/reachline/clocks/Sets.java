@@ -45,13 +45,45 @@ public final class Sets {
      * branch, since the processor could not guess it.
      */
     static int append(long[] entries, int last, long end, int child) {
-        int at = last + (-(child(entries[last]) ^ child) >>> 31);
+        int at = last + differ(child(entries[last]), child);
         entries[at] = entry(end, child);
         return at;
     }
 
+    /** Appends some entries of a node, and returns the index of the last. */
+    static int appendAll(long[] entries, int last, long[] words, int from, int limit) {
+        int at = last;
+        for (int index = from; index < limit; index++) {
+            at = append(entries, at, end(words[index]), child(words[index]));
+        }
+        return at;
+    }
+
+    /** Returns 1 if they do, or else 0. */
+    static int differ(int one, int other) {
+        return (one - other | other - one) >>> 31;
+    }
+
+    /** Returns the leaf with the entries from {@code first} to {@code last}, or the empty set if they need a node. */
+    static int asLeaf(long[] entries, int first, int last) {
+        long entry = entries[last];
+        return child(entry) == UNIT && last - first < 2 && end(entry) <= LARGEST_IN_LEAF + 1
+                ? leaf(last == first ? 0 : (int) end(entries[first]), (int) end(entry) - 1)
+                : EMPTY;
+    }
+
+    /** Returns the union of two leaves and the part that is new, or a negative number if one of those is no interval. */
+    static long addLeaf(int known, int offered) {
+        int below = low(offered) - low(known) >> 31;
+        int above = high(known) - high(offered) >> 31;
+        int apart = high(known) + 1 - low(offered) | high(offered) + 1 - low(known);
+        int fresh = leaf(low(offered), low(known) - 1) & below | leaf(high(known) + 1, high(offered)) & above;
+        int union = leaf(Math.min(low(known), low(offered)), Math.max(high(known), high(offered)));
+        return ClockSets.pair(union, fresh) | (below & above | apart) >> 31;
+    }
+
     static long entry(long end, int child) {
-        return end << Integer.SIZE | child;
+        return end << Integer.SIZE | Integer.toUnsignedLong(child);
     }
 
     static long end(long entry) {

@@ -30,6 +30,12 @@ public final class LabelledSets {
     private final MemoryAccount memory;
     private final long[] keys = new long[Prefetch.AT_ONCE];
 
+    // These are by the position of an addition among those that are computed together.
+    private final int[] operands = new int[2 * Prefetch.AT_ONCE];
+    private final int[] positions = new int[Prefetch.AT_ONCE];
+    private final int[] freshSets = new int[Prefetch.AT_ONCE];
+    private final long[] additions = new long[Prefetch.AT_ONCE];
+
     LabelledSets(MarkingCodec codec, Effects effects, MemoryAccount memory) {
         this.memory = memory;
         sets = new ClockSets(memory);
@@ -51,52 +57,91 @@ public final class LabelledSets {
 
     /** Returns the interned union of an interned set and another. Neither is empty. */
     public int union(int one, int other) {
+        int union = recallUnion(one, other);
+        if (union == EMPTY) {
+            int fitted = fit(other, one);
+            union = ClockSets.unionOf(sets.addNew(fit(one, fitted), fitted));
+            rememberUnion(one, other, union);
+        }
+        return union;
+    }
+
+    /** Returns the union of an interned set and another if it is remembered, or else the empty set. */
+    int recallUnion(int one, int other) {
         if (one == other) {
             return one;
         }
-        if (!ClockSets.isInterned(other)) {
-            return computeUnion(one, other);
-        }
-        long key = keyOfUnion(one, other);
-        long union = pairs.get(key);
-        if (union == PairMemo.UNKNOWN) {
-            union = computeUnion(one, other);
-            pairs.put(key, union);
-        }
-        return (int) union;
+        long union = ClockSets.isInterned(other) ? pairs.get(keyOfUnion(one, other)) : PairMemo.UNKNOWN;
+        return union == PairMemo.UNKNOWN ? EMPTY : (int) union;
     }
 
-    private int computeUnion(int one, int other) {
-        int fitted = fit(other, one);
-        return sets.intern(sets.union(fit(one, fitted), fitted));
+    void rememberUnion(int one, int other, int union) {
+        if (one != EMPTY && ClockSets.isInterned(other)) {
+            pairs.put(keyOfUnion(one, other), union);
+        }
     }
 
-    /** Does as {@link ClockSets#addNew}. Both sets are interned, and so is the union. The offered one is not empty. */
+    /** Does as {@link #addAll} for one pair, and returns a {@link ClockSets#pair}. */
     public long addNew(int known, int offered) {
-        if (known == EMPTY || known == offered) {
-            return ClockSets.pair(offered, known == EMPTY ? offered : EMPTY);
-        }
-        if (!policy.remembers()) {
-            return computeAddition(known, offered);
-        }
-        long key = keyOfAddition(known, offered);
-        long added = pairs.get(key);
-        if (added == PairMemo.UNKNOWN) {
-            added = computeAddition(known, offered);
-            added = ClockSets.pair(ClockSets.unionOf(added), sets.intern(ClockSets.newOf(added)));
-            pairs.put(key, added);
-        }
-        return added;
+        int[] union = {known};
+        int[] fresh = {offered};
+        addAll(union, fresh, 1);
+        return ClockSets.pair(union[0], fresh[0]);
     }
 
-    private long computeAddition(int known, int offered) {
-        int fitted = fit(offered, known);
-        long added = sets.addNew(fit(known, fitted), fitted);
-        int fresh = ClockSets.newOf(added);
-        return ClockSets.pair(fresh == EMPTY ? known : sets.intern(ClockSets.unionOf(added)), fresh);
+    /**
+     * Adds each offered set to a known one, and replaces them by their interned union and the members that were new. Both are
+     * interned, and the offered one is not empty. There are at most {@link Prefetch#AT_ONCE}.
+     */
+    public void addAll(int[] known, int[] offered, int count) {
+        boolean remembers = policy.remembers();
+        if (remembers) {
+            prefetchAdditions(known, offered, count);
+        }
+        int missing = 0;
+        for (int index = 0; index < count; index++) {
+            long added = known[index] == EMPTY || known[index] == offered[index]
+                    ? ClockSets.pair(offered[index], known[index] == EMPTY ? offered[index] : EMPTY)
+                    : remembers ? pairs.get(keyOfAddition(known[index], offered[index])) : PairMemo.UNKNOWN;
+            if (added == PairMemo.UNKNOWN) {
+                operands[2 * missing] = known[index];
+                operands[2 * missing + 1] = offered[index];
+                positions[missing++] = index;
+            } else {
+                known[index] = ClockSets.unionOf(added);
+                offered[index] = ClockSets.newOf(added);
+            }
+        }
+        computeAdditions(missing, remembers);
+        for (int index = 0; index < missing; index++) {
+            known[positions[index]] = ClockSets.unionOf(additions[index]);
+            offered[positions[index]] = ClockSets.newOf(additions[index]);
+        }
     }
 
-    /** Fetches what {@link #union} will read for some pairs. See {@link Prefetch}. */
+    private void computeAdditions(int count, boolean remembers) {
+        sets.prefetch(operands, 2 * count);
+        for (int index = 0; index < count; index++) {
+            int fitted = fit(operands[2 * index + 1], operands[2 * index]);
+            additions[index] = ClockSets.pair(fit(operands[2 * index], fitted), fitted);
+        }
+        sets.addAll(additions, count, true);
+        for (int index = 0; index < count; index++) {
+            freshSets[index] = ClockSets.newOf(additions[index]);
+        }
+        if (remembers) {
+            sets.internAll(freshSets, count);
+        }
+        for (int index = 0; index < count; index++) {
+            int union = freshSets[index] == EMPTY ? operands[2 * index] : ClockSets.unionOf(additions[index]);
+            additions[index] = ClockSets.pair(union, freshSets[index]);
+            if (remembers) {
+                pairs.put(keyOfAddition(operands[2 * index], operands[2 * index + 1]), additions[index]);
+            }
+        }
+    }
+
+    /** Fetches what {@link UnionBatch#union} will read for some pairs. See {@link Prefetch}. */
     public void prefetchUnions(int[] ones, int[] others, int count) {
         for (int index = 0; index < count; index++) {
             keys[index] = keyOfUnion(ones[index], others[index]);
@@ -104,8 +149,7 @@ public final class LabelledSets {
         pairs.prefetch(keys, count);
     }
 
-    /** Does the same for {@link #addNew}. */
-    public void prefetchAdditions(int[] known, int[] offered, int count) {
+    private void prefetchAdditions(int[] known, int[] offered, int count) {
         int wanted = 0;
         for (int index = 0; index < count; index++) {
             keys[wanted] = keyOfAddition(known[index], offered[index]);
@@ -163,7 +207,7 @@ public final class LabelledSets {
     }
 
     /** Returns a set in the coarsest layout that can hold another set of its marking too. */
-    private int fit(int set, int other) {
+    int fit(int set, int other) {
         int own = sets.labelOf(set);
         int theirs = sets.labelOf(other);
         if (own == theirs) {

@@ -51,6 +51,56 @@ class ClockSetsTest {
     }
 
     @Test
+    void pairsThatAreAddedTogetherMayRepeatAndDifferInTheirLevels() {
+        forEachSeed(plain -> {
+            List<Set<List<Long>>> drawn =
+                    Stream.generate(plain::vectors).limit(4).toList();
+            List<Set<List<Long>>> operands = new ArrayList<>();
+            long[] pairs = new long[plain.random.nextInt(20) == 0 ? 150 : 6];
+            int[] labels = plain.random.ints(pairs.length, 0, 3).toArray();
+            for (int index = 0; index < pairs.length; index++) {
+                Set<List<Long>> known = plain.random.nextInt(5) == 0 ? Set.of() : drawn.get(plain.random.nextInt(4));
+                Set<List<Long>> offered = index % 3 == 0 ? plain.vectors() : drawn.get(plain.random.nextInt(4));
+                for (int label = 0; label < labels[index]; label++) {
+                    known = edited(known, vector -> vector.addFirst(1L));
+                    offered = edited(offered, vector -> vector.addFirst(1L));
+                }
+                operands.addAll(List.of(known, offered));
+                pairs[index] = ClockSets.pair(plain.diagram(known), plain.diagram(offered));
+            }
+            long[] unions = pairs.clone();
+            plain.sets.addAll(unions, unions.length, false);
+            plain.sets.addAll(pairs, pairs.length, true);
+
+            for (int index = 0; index < pairs.length; index++) {
+                Set<List<Long>> known = operands.get(2 * index);
+                Set<List<Long>> offered = operands.get(2 * index + 1);
+                int union = plain.sets.intern(plain.diagram(union(known, offered)));
+
+                assertThat(ClockSets.unionOf(unions[index])).isEqualTo(union);
+                assertThat(ClockSets.unionOf(pairs[index])).isEqualTo(union);
+                plain.assertMembers(union, union(known, offered));
+                plain.assertMembers(ClockSets.newOf(pairs[index]), difference(offered, known));
+            }
+        });
+    }
+
+    @Test
+    void aNodeLongerThanAPageMayBeMadeTwiceAmongShortOnes() {
+        ClockSets sets = new PlainSets(0).sets;
+        int count = NodeStore.PAGE_WORDS;
+        int even = sets.members().setOf((member, _) -> 2L * member, count, 1);
+        int again = sets.members().setOf((member, _) -> 2L * member, count, 1);
+        int[] labelled =
+                IntStream.range(0, count).map(label -> sets.label(again, label)).toArray();
+        long added = sets.addNew(even, sets.members().setOf((member, _) -> 3L * member, count, 1));
+
+        assertThat(IntStream.range(0, count)).allMatch(label -> sets.labelOf(labelled[label]) == label);
+        assertThat(sets.intern(again)).isEqualTo(sets.intern(even));
+        assertThat(sets.size(ClockSets.newOf(added))).isEqualTo(count - Math.ceilDiv(count, 3));
+    }
+
+    @Test
     void aRestrictionKeepsTheMembersInItsBox() {
         forEachSeed(plain -> {
             Set<List<Long>> vectors = plain.vectors();

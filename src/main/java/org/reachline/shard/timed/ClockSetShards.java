@@ -34,7 +34,7 @@ final class ClockSetShards implements Shards {
     private static final int WORK_PER_MOVE = 2;
 
     /** Cheap visits are made many at once, so that their waits for memory overlap. */
-    private static final long WORK_AT_ONCE = 10_000;
+    private static final long WORK_AT_ONCE = 5_000;
 
     private final Portions portions;
     private final MemoryAccount memory;

@@ -15,6 +15,7 @@ import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
 import org.reachline.symbolic.TablePrefetch;
+import org.reachline.symbolic.UnionBatch;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
@@ -35,6 +36,7 @@ final class MarkingStore implements ClockSets.Roots {
     private final MarkingCodec codec;
     private final int words;
     private final LabelledSets sets;
+    private final UnionBatch unions;
     private final long seed;
     private final MemoryAccount memory;
     private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
@@ -60,6 +62,7 @@ final class MarkingStore implements ClockSets.Roots {
         codec = graph.codec();
         words = codec.words();
         sets = graph.sets();
+        unions = new UnionBatch(sets);
         frontier = new Frontier(words, memory);
         states = new long[codec.nets().size()];
     }
@@ -102,7 +105,7 @@ final class MarkingStore implements ClockSets.Roots {
                 continue;
             }
             frontier.add(offers.markings, at, value, offers.shards[index], offers.fromOtherGroup[index]);
-            int pending = sets.diagrams().intern(set) | QUEUED;
+            int pending = unions.intern(set, value, index) | QUEUED;
             if (value == EMPTY) {
                 table.add(slot, offers.markings, at, pending);
                 size++;
@@ -121,8 +124,12 @@ final class MarkingStore implements ClockSets.Roots {
             int index = slots[position];
             KeyTable table = tableOf(offers.shards[index]);
             int slot = table.find(offers.markings, offers.starts[index], offers.hashes[index]);
-            table.setValue(slot, sets.union(table.value(slot) & ~QUEUED, offered[position]) | QUEUED);
+            table.setValue(slot, unions.union(table.value(slot) & ~QUEUED, offered[position], index) | QUEUED);
         }
+        unions.finish((index, pending) -> {
+            KeyTable table = tableOf(offers.shards[index]);
+            table.setValue(table.find(offers.markings, offers.starts[index], offers.hashes[index]), pending | QUEUED);
+        });
     }
 
     /** Adds a marking that this owner lacks, with its visited set. */
@@ -178,18 +185,17 @@ final class MarkingStore implements ClockSets.Roots {
             slots[index] = table.find(queue.cells, queue.get(index), hashes[index]);
             offered[index] = table.value(slots[index]) & ~QUEUED;
         }
-        sets.prefetchAdditions(known, offered, count);
+        sets.addAll(known, offered, count);
         fresh.size = 0;
         firstVisits.clear();
         for (int index = 0; index < count; index++) {
             int record = queue.remove();
-            long added = sets.addNew(known[index], offered[index]);
-            tableOf(shards[index]).setValue(slots[index], ClockSets.unionOf(added));
-            if (known[index] == EMPTY) {
+            tableOf(shards[index]).setValue(slots[index], known[index]);
+            if (queue.first(record) == EMPTY) {
                 firstVisits.add(fresh.size);
             }
-            if (ClockSets.newOf(added) != EMPTY) {
-                fresh.add(queue.cells, record, ClockSets.newOf(added));
+            if (offered[index] != EMPTY) {
+                fresh.add(queue.cells, record, offered[index]);
             }
         }
         sets.diagrams().prefetch(fresh.sets, fresh.size);

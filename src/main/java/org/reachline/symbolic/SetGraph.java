@@ -210,8 +210,16 @@ public final class SetGraph {
         return state;
     }
 
+    /** Whether a set with a state's marking, which is not empty, has that state. */
+    public boolean contains(int set, State state) {
+        long[] clocks = Arrays.stream(clockPlaces(state))
+                .mapToLong(place -> state.clocks()[place])
+                .toArray();
+        return new SingleStates(sets).contains(set, clocks);
+    }
+
     /** Returns the part of a set with a state's marking that is that state. */
-    public int only(int set, State state) {
+    int only(int set, State state) {
         return within(set, state, place -> new Interval(state.clocks()[place], state.clocks()[place]));
     }
 

@@ -3,10 +3,13 @@ package org.reachline.symbolic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Members;
+import org.reachline.clocks.Sets;
 
 /**
  * Takes {@link LabelledSets} apart into single states, and makes them of such. A state is the values of its marking's
@@ -31,6 +34,16 @@ public final class SingleStates {
         Layout layout = sets.layoutOf(set);
         return members.allMatch(
                 diagrams.unlabel(set), layout.levelCount(), values -> test.test(layout.clocksOf(values)));
+    }
+
+    /** Returns the states of a set, which is small and not empty, that pass a test. */
+    public int filter(int set, Predicate<long[]> test) {
+        List<long[]> passed = new ArrayList<>();
+        allMatch(set, clocks -> !test.test(clocks) || passed.add(clocks));
+        if (passed.isEmpty() || passed.size() == diagrams.size(set)) {
+            return passed.isEmpty() ? Sets.EMPTY : set;
+        }
+        return setOf(sets.layoutOf(set).stops, (state, clock) -> passed.get(state)[clock], passed.size());
     }
 
     /** The set is not empty. The array may be longer than the state. */

@@ -3,7 +3,6 @@ package org.reachline.witness;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import org.reachline.clocks.Sets;
 import org.reachline.model.State;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
@@ -57,7 +56,7 @@ final class Expansion {
         moves.retainTarget(source, key);
         graph.findImages(source, moves);
         for (int move = 0; move < moves.size; move++) {
-            if (graph.only(moves.images[move], target) != Sets.EMPTY) {
+            if (graph.contains(moves.images[move], target)) {
                 return true;
             }
         }

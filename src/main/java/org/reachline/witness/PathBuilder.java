@@ -81,7 +81,8 @@ final class PathBuilder {
         }
         parents.sort(Comparator.comparingInt(parent -> log.visit(parent).depth()));
         for (int parent : parents) {
-            if (open(parent, log.visit(parent).set()).leadsTo(key, state)) {
+            Expansion opened = open(parent, log.visit(parent).set());
+            if (parents.size() == 1 || opened.leadsTo(key, state)) {
                 return parent;
             }
         }

@@ -2,11 +2,14 @@ package org.reachline.witness;
 
 import static org.reachline.clocks.Sets.EMPTY;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntUnaryOperator;
 import org.reachline.clocks.ClockSets;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.RecordTable;
 import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.SingleStates;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -24,12 +27,17 @@ final class ReachedMarkings implements ClockSets.Roots {
 
     private static final int EXPANSIONS = 3;
     private static final int FIELDS = 4;
+    private static final int EXPANSIONS_BEFORE_LAYERS = 32;
 
     private final LabelledSets sets;
+    private final SingleStates singles;
     private final RecordTable records;
+    /** Takes the place of {@link #VISITED} for the markings that were expanded often. */
+    private final Int2ObjectMap<VisitedLayers> layered = new Int2ObjectOpenHashMap<>();
 
     ReachedMarkings(SetGraph graph, MemoryAccount memory) {
         sets = graph.sets();
+        singles = new SingleStates(sets);
         records = new RecordTable(FIELDS, memory);
     }
 
@@ -75,16 +83,30 @@ final class ReachedMarkings implements ClockSets.Roots {
 
     /** Moves a marking's pending set into its visited set, and returns the part that was new. */
     int visit(int marking) {
-        long added = sets.addNew(records.get(marking, VISITED), records.get(marking, PENDING));
-        records.set(marking, VISITED, ClockSets.unionOf(added));
+        int fresh = addVisited(marking, records.get(marking, PENDING));
         records.set(marking, PENDING, EMPTY);
         records.set(marking, ARRIVAL, 0);
-        records.set(marking, EXPANSIONS, expansions(marking) + (ClockSets.newOf(added) == EMPTY ? 0 : 1));
-        return sets.diagrams().intern(ClockSets.newOf(added));
+        records.set(marking, EXPANSIONS, expansions(marking) + (fresh == EMPTY ? 0 : 1));
+        return sets.diagrams().intern(fresh);
+    }
+
+    private int addVisited(int marking, int offered) {
+        int visited = records.get(marking, VISITED);
+        if (expansions(marking) < EXPANSIONS_BEFORE_LAYERS) {
+            long added = sets.addNew(visited, offered);
+            records.set(marking, VISITED, ClockSets.unionOf(added));
+            return ClockSets.newOf(added);
+        }
+        if (visited != EMPTY) {
+            layered.put(marking, new VisitedLayers(sets, singles, visited));
+            records.set(marking, VISITED, EMPTY);
+        }
+        return layered.get(marking).add(offered);
     }
 
     @Override
     public void update(IntUnaryOperator keep) {
+        layered.values().forEach(layers -> layers.update(keep));
         for (int marking = next(NONE); marking != NONE; marking = next(marking)) {
             records.set(marking, VISITED, keep.applyAsInt(records.get(marking, VISITED)));
             records.set(marking, PENDING, keep.applyAsInt(records.get(marking, PENDING)));

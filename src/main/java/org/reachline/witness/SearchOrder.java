@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -19,16 +20,18 @@ import org.reachline.task.MemoryAccount;
 /**
  * Says which marking a {@link WitnessSearch} expands next. One thread uses it at a time.
  *
- * <p>Three orders take turns. The first is breadth first, but takes the markings that were expanded least often before
+ * <p>Four orders take turns. The first is breadth first, but takes the markings that were expanded least often before
  * all others: most markings are reached long before most clock values are, and by short paths. The others join in only
- * once that has taken a while, or has grown wide. One takes the marking that differs least from one that is known to meet a goal. The last
- * finds the detours on which that one is stuck: it takes only markings with some {@link Novelty}.
+ * once that has taken a while, or has grown wide. One takes the marking that differs least from one that is known to meet a goal. The other
+ * two find the detours on which that one is stuck: one takes only markings with some {@link Novelty}, and the last makes
+ * for the {@link Thresholds}.
  */
 final class SearchOrder {
     private static final int TURNS_BEFORE_GUIDANCE = 20_000;
     private static final int FRONTIER_BEFORE_GUIDANCE = 4_000;
     private static final int BYTES_PER_ENTRY = 32;
-    private static final int ORDERS = 3;
+    private static final int ORDERS = 4;
+    private static final int LEAST_TURNS_FOR_A_THRESHOLD = 4_000;
 
     /** Only the places that an invariant reads must become as in the sighted marking, so their tokens count more. */
     private static final int FOCUS_WEIGHT = 30;
@@ -42,19 +45,23 @@ final class SearchOrder {
     private final TreeMap<Integer, IntArrayFIFOQueue> byExpansions = new TreeMap<>();
     private final TreeMap<Integer, IntArrayFIFOQueue> byDistance = new TreeMap<>();
     private final TreeMap<Integer, IntArrayFIFOQueue> byNovelty = new TreeMap<>();
+    private final TreeMap<Integer, IntArrayFIFOQueue> byShortfall = new TreeMap<>();
     private final Novelty novelty;
+    private final Thresholds thresholds;
 
     private int[] goalKey = {};
     private @Nullable Sighting guide;
     private int[] focus = {};
     private long turns;
     private long guidedSince;
+    private long aimedSince;
 
     SearchOrder(MarkingCodec codec, ReachedMarkings markings, MemoryAccount memory) {
         this.codec = codec;
         this.markings = markings;
         this.memory = memory;
         novelty = new Novelty(codec, memory);
+        thresholds = new Thresholds(codec);
     }
 
     /** A marking with this key has come to have pending states, from a predecessor. */
@@ -65,6 +72,7 @@ final class SearchOrder {
         enqueue(byExpansions, markings.expansions(marking), marking);
         if (guide != null) {
             addGuided(marking, key, predecessor);
+            addAimed(marking, key);
         }
     }
 
@@ -76,9 +84,13 @@ final class SearchOrder {
                 && (guide == null || turns - guidedSince > markings.size() / 16)) {
             guideTo(goal);
         }
-        int guided = switch ((int) (turns % ORDERS)) {
+        if (guide != null && !thresholds.isEmpty() && isTimeToTurn()) {
+            aimAtNextThreshold();
+        }
+        int guided = switch ((int) (turns % (byShortfall.isEmpty() ? ORDERS - 1 : ORDERS))) {
             case 1 -> dequeue(byDistance);
             case 2 -> dequeue(byNovelty);
+            case 3 -> dequeue(byShortfall);
             default -> NONE;
         };
         return guided != NONE ? guided : dequeue(byExpansions);
@@ -92,9 +104,35 @@ final class SearchOrder {
         byDistance.clear();
         byNovelty.clear();
         novelty.forget();
+        forEachPending(marking -> addGuided(marking, markings.key(marking), null));
+    }
+
+    /** A turn goes through all markings, so it waits until some part of that work has been done since the last. */
+    private boolean isTimeToTurn() {
+        long elapsed = turns - aimedSince;
+        return thresholds.isReached()
+                ? elapsed > markings.size() / 256
+                : elapsed > Math.max(LEAST_TURNS_FOR_A_THRESHOLD, markings.size() / 16);
+    }
+
+    private void aimAtNextThreshold() {
+        aimedSince = turns;
+        thresholds.turn();
+        byShortfall.clear();
+        forEachPending(marking -> addAimed(marking, markings.key(marking)));
+    }
+
+    private void addAimed(int marking, int[] key) {
+        int shortfall = thresholds.shortfall(key);
+        if (shortfall != Thresholds.USELESS) {
+            enqueue(byShortfall, shortfall + markings.expansions(marking), marking);
+        }
+    }
+
+    private void forEachPending(IntConsumer action) {
         for (int marking = markings.next(NONE); marking != NONE; marking = markings.next(marking)) {
             if (markings.isPending(marking)) {
-                addGuided(marking, markings.key(marking), null);
+                action.accept(marking);
             }
         }
     }

@@ -38,6 +38,41 @@ class WitnessSearchTest {
         assertThat(witness.moves()).hasSizeBetween(32, 64);
     }
 
+    /** The goal looks like the start, and millions of markings lie nearer to both than the one that leads to it. */
+    @Test
+    void aGoalBehindAThresholdOfThreeCountersIsFound() {
+        Task task = net(repeated(3, """
+                        place aN = 250, bN  transition tN : aN -> bN when ok  transition uN : bN -> aN when ok""") + """
+                        place ok = 1, fault, none
+                        transition decoy : none + 9 * b0 -> none
+                        transition boom : ok + 175 * b0 + 200 * b1 + 225 * b2 -> fault + 175 * a0 + 200 * a1 + 225 * a2
+                          when b0 < 176 and b1 < 201 and b2 < 226""", "invariant safe : not n.fault");
+        assertThat(find(task, Goal.Kind.INVARIANT, name -> name.contains("fault"))
+                        .moves())
+                .hasSizeBetween(601, 1000);
+    }
+
+    @Test
+    void aLongPathThroughOneMarkingIsFound() {
+        Task task = net("""
+                place p = 1, run = 1, due
+                transition t : p[10, inf] -> p when run
+                transition s : run[1000000, inf] -> due""", "");
+        assertThat(find(task, Goal.Kind.DEADLOCK, name -> !name.contains("run")).moves())
+                .hasSize(100_000);
+    }
+
+    /** Each visit brings a few states that are new and a few that are not. */
+    @Test
+    void aPathThroughOverlappingSetsIsAsShortAsCanBe() {
+        Task task = net("""
+                place p = 1, run = 1, due
+                transition t : p[7, 9] -> p when run
+                transition s : run[9000, inf] -> due""", "");
+        assertThat(find(task, Goal.Kind.DEADLOCK, name -> !name.contains("run")).moves())
+                .hasSize(1000);
+    }
+
     @Test
     void aLongPathIsBuiltInAsManySlicesAsItsSearchTook() {
         Task task = net("place left = 20000  transition t : left ->", "");

@@ -60,7 +60,7 @@ public final class Field {
 
     /** Returns a counter's spare bit, within its word. */
     public int overflowBit() {
-        return states == null ? mask + 1 << shift : 0;
+        return states == null ? (mask + 1) << shift : 0;
     }
 
     /** Returns, for each local state, a function of its number. */

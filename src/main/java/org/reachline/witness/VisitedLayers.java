@@ -13,7 +13,7 @@ import org.reachline.symbolic.SingleStates;
  * copies no wide node. One thread uses it at a time.
  */
 final class VisitedLayers implements ClockSets.Roots {
-    private static final int SIZE_RATIO = 8;
+    private static final int SIZE_RATIO = 3;
     private static final int MOST_STATES_ADDED_SINGLY = 64;
 
     private final LabelledSets sets;

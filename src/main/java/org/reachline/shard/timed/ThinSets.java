@@ -19,7 +19,8 @@ final class ThinSets {
     /** In portions of work. */
     private static final int EXCESS_TO_TURN = 4;
 
-    private static final int MOST_MULTIPLE = 64;
+    private static final int MOST_MULTIPLE = 256;
+    private static final int GROWTH_OF_MULTIPLE = 4;
     /** Keeps a search's table in the processor's cache, unless adding its states to the store would take longer than it. */
     private static final long USUAL_WORK_OF_A_SEARCH = 1 << 20;
 
@@ -63,7 +64,7 @@ final class ThinSets {
             excess = 0;
             multiple = 1;
         } else if (excess > excessToTurn && search == null) {
-            multiple = Math.min(MOST_MULTIPLE, 2 * multiple);
+            multiple = Math.min(MOST_MULTIPLE, GROWTH_OF_MULTIPLE * multiple);
             allowance = multiple * excess;
             excess = 0;
         }

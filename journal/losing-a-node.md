@@ -18,6 +18,9 @@ Found with `kanban8 --no-reuse --spread 12`, on 12 nodes that shared 4 cores.
 
 The first guess, the 30 s for which a checkpoint's holder is waited for, was wrong: it never came into play.
 
+Afterwards, against 17 to 18 s without a fault, a kill cost 4 and 9 s and a pause of 3 s cost 10, in single runs. Before, that pause had cost 15 s on
+these nodes. The first checkpoint is durable only after about 11 s there, since its files are synced and copied one at a time.
+
 ## Telling a pause from a death
 
 | Option | Verdict |

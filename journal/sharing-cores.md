@@ -41,8 +41,8 @@ The bound is the longer of total work over all cores and the longest task on all
 | 12 more tasks of 500 to 2,000 CPU-s | 400 | 156 | 153 | 46 | | 7.9, now 8.2 |
 | Nine of 500, and one of 2,830 forecast at 4 | 400 | 133 | 102 | 54 | | 8.1, now 8.0 |
 | The same | 100 | 278 | 255 | 107 | | 11.6, now 8.3 |
-| 29 tasks of 15 to 45 GB | 400 | 431 | 338 | 53 | 27, now 2 | 10.3, now 10.9 |
-| The same | 100 | 884 | **1,161** | 211 | 45, now 2 | 16.3, now 11.7 |
+| 29 tasks of 15 to 45 GB | 400 | 431 | 327 | 53 | 27, now 2 | 10.3, now 10.9 |
+| The same | 100 | 884 | **1,145** | 211 | 45, now 2 | 16.3, now 11.7 |
 | Warm | 100; 25; one of 32 | 84; 191; 145 | 86; 195; 145 | 34; 136; 106 | | 8; 32; 17, now 7; 15; 10 |
 
 | One change at a time | Night with the underrated giant, 400 nodes |

@@ -100,7 +100,7 @@ final class Admission {
             int room = freeCores - keptCores + (isShort(grant) ? sharedCores : 0);
             if (grant.leastCores <= room && mayStart(grant)) {
                 give(grant, grant.leastCores);
-            } else if (!grant.bulky && !grant.demand.running()) {
+            } else if (grant.leastCores > room && !grant.bulky && !grant.demand.running()) {
                 leftOut.add(grant);
             }
         }

@@ -33,11 +33,8 @@ final class Placement {
      */
     static List<Seat> forStart(Run run, int cores, int leastCores, List<Host> usable) {
         List<Seat> seats = grown(run, List.of(), cores, usable);
-        if (Seat.coresOf(seats)
-                        < Math.min(
-                                leastCores,
-                                usable.stream().mapToInt(Host::freeCores).sum())
-                && leastCores > 1) {
+        int freeCores = usable.stream().mapToInt(Host::freeCores).sum();
+        if (leastCores > 1 && Seat.coresOf(seats) < Math.min(leastCores, freeCores)) {
             return List.of();
         }
         return seats.isEmpty() ? List.of(new Seat(toShare(usable), 1)) : inFormerPlaces(run, seats);

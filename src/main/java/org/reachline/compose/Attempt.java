@@ -70,8 +70,8 @@ final class Attempt {
             searching = reachability;
             reachability.run();
             searching = null;
-            searched = true;
             estimate(reachability);
+            searched = true;
             List<Share> shares = symbolic.modes.stream()
                     .map(mode -> Census.of(symbolic, mode, reachability))
                     .toList();

@@ -11,6 +11,9 @@ public interface Budget {
      */
     void poll(long statesKnown);
 
+    /** Hears that the next polls tell of all states, and that only edges and paths are left to do. */
+    default void allStatesKnown() {}
+
     /** Hears of each component space as soon as it is found or built, also if the composition then ends early. */
     default void used(ComponentUse use) {}
 }

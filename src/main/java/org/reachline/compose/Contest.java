@@ -135,6 +135,9 @@ final class Contest {
     /** Leaves {@code polling} set if the budget throws, which tells its verdict from a challenger's own failure. */
     private void report(Attempt attempt) {
         statesKnown = Math.max(statesKnown, attempt.statesKnown());
+        if (attempt.searched()) {
+            budget.allStatesKnown();
+        }
         polling = true;
         budget.poll(statesKnown);
         polling = false;

@@ -1,9 +1,10 @@
 package org.reachline.check.plan;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -24,16 +25,22 @@ import org.reachline.task.Work;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a composition and a search of one task as a {@link MethodPolicy} allows, and takes the first answer. Neither
- * method is ever restarted: the one that must wait is paused.
+ * Runs compositions and a search of one task as a {@link MethodPolicy} allows, and takes the first answer. The search is
+ * never restarted, only paused. A composition that loses is ended, which frees its memory.
  *
  * <p>One thread uses it. That thread composes, and steers the search whenever the composition polls its budget.
  */
-final class MethodRace implements Budget {
+final class MethodRace {
     private static final long WAIT_MILLIS = 20;
 
-    /** Sparing a core moves shards, so on the same group it changes at most once in this time. */
-    private static final long SPARING_INTERVAL_MILLIS = 1_000;
+    /** A group this large always keeps a core for composition and paths: to take it and give it back costs two moves. */
+    private static final int CORES_THAT_SPARE_ONE = 12;
+
+    /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
+    private static final double WIDENING_PART = 0.25;
+
+    /** A group may outrun a composition that is nearly done and this much cheaper. Similar tasks are then composed. */
+    private static final int CHEAPER_FACTOR = 5;
 
     /** Once the search is out of room, composition may go on until it has had this many times the search's time. */
     private static final int LAST_CHANCE_FACTOR = 4;
@@ -50,124 +57,173 @@ final class MethodRace implements Budget {
     private static final Set<Reason> LACKS_OF_ROOM = Set.of(Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET);
 
     private final PlannedRun run;
-    private final MethodPolicy policy;
+    private final Optional<Forecast> searchForecast;
     private final LongSupplier lapNanos;
     private final long maxStates;
     private final SearchCost searchCost = new SearchCost();
-    private final List<ComponentUse> components = new ArrayList<>();
-    private long composedNanos;
-    private long knownStates;
-    private long grownAtNanos;
-    private long nextSparingMillis;
-    private int sparingCores;
-    private boolean outrun;
+    private final Map<String, ComponentUse> components = new LinkedHashMap<>();
+    private MethodPolicy policy;
+    private long allComposedNanos;
+    private Optional<Forecast> compositionForecast = Optional.empty();
 
-    /** {@code lapNanos} gives the time that this thread has worked since it was last asked. */
-    MethodRace(PlannedRun run, MethodPolicy policy, LongSupplier lapNanos, long maxStates) {
+    /**
+     * @param timed whether the task has clocks
+     * @param lapNanos gives the time that this thread has worked since it was last asked
+     */
+    MethodRace(PlannedRun run, boolean timed, Optional<Forecast> forecast, LongSupplier lapNanos, long maxStates) {
         this.run = run;
-        this.policy = policy;
         this.lapNanos = lapNanos;
         this.maxStates = maxStates;
+        searchForecast = forecast.filter(past -> !past.composed());
+        policy = MethodPolicy.first(timed, forecast);
     }
 
     Answer decide(Function<Budget, Answer> compose) {
-        try {
-            return compose.apply(this);
-        } catch (NoVerdictException lost) {
-            return outrun ? searched() : searchedAfter(lost);
-        } catch (RuntimeException | VirtualMachineError fault) {
-            LoggerFactory.getLogger(MethodRace.class).warn("Composition failed, so the task is explored", fault);
-            return searched();
+        while (awaitTrial()) {
+            Trial trial = new Trial();
+            try {
+                Answer answer = compose.apply(trial);
+                trial.charge();
+                compositionForecast = Optional.of(new Forecast(true, trial.millis(), 1));
+                return answer;
+            } catch (NoVerdictException lost) {
+                if (trial.ending == Ending.NONE) {
+                    return searchedAfter(lost);
+                } else if (trial.ending == Ending.OUTRUN) {
+                    break;
+                }
+            } catch (RuntimeException | VirtualMachineError fault) {
+                LoggerFactory.getLogger(MethodRace.class).warn("Composition failed, so the task is explored", fault);
+                break;
+            }
+        }
+        return searched();
+    }
+
+    /** Returns what the race teaches, once it is decided. */
+    Forecast forecast() {
+        return compositionForecast.orElseGet(searchCost::forecast);
+    }
+
+    /** Why the race ended a composition. */
+    private enum Ending {
+        NONE,
+        DROPPED,
+        OUTRUN
+    }
+
+    /** The budget of one composition. */
+    private final class Trial implements Budget {
+        private long nanos;
+        private long knownStates;
+        private boolean allKnown;
+        private long grownAtNanos;
+        private Ending ending = Ending.NONE;
+
+        Trial() {
+            var _ = lapNanos.getAsLong();
+            run.spareCoreFrom(2);
+        }
+
+        @Override
+        public void poll(long statesKnown) {
+            charge();
+            long known = Math.min(statesKnown, maxStates);
+            grownAtNanos = known > knownStates ? nanos : grownAtNanos;
+            knownStates = known;
+            while (true) {
+                run.throwIfCancelled();
+                boolean searchEnded = searchEnded();
+                Standing standing = standing();
+                if (searchEnded) {
+                    requireLastChance(standing);
+                    return;
+                }
+                if (policy.dropsComposition(standing)) {
+                    policy = policy.next(standing);
+                    throw end(Ending.DROPPED);
+                }
+                // A search that traces has all its counts, and needs the core that composes for its paths.
+                boolean tracing = searchIsTracing();
+                int cores = run.cores();
+                showComposition(!tracing && policy.compositionLeadsGroups(standing));
+                boolean maySearch = tracing || policy.maySearch(standing, cores);
+                if (maySearch || run.exploring()) {
+                    run.explore();
+                    run.pauseSearch(!maySearch);
+                }
+                if (!tracing && policy.mayCompose(standing, cores)) {
+                    return;
+                }
+                awaitSearchBriefly();
+            }
+        }
+
+        @Override
+        public void allStatesKnown() {
+            allKnown = true;
+        }
+
+        @Override
+        public void used(ComponentUse use) {
+            components.putIfAbsent(use.instance(), use);
+        }
+
+        void charge() {
+            long lap = lapNanos.getAsLong();
+            nanos += lap;
+            allComposedNanos += lap;
+        }
+
+        long millis() {
+            return TimeUnit.NANOSECONDS.toMillis(nanos);
+        }
+
+        /** A composition that has long found no more states promises nothing. */
+        private Standing standing() {
+            Progress search = observeSearch();
+            boolean stalled = nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
+            return new Standing(
+                    millis(), stalled ? 0 : knownStates, allKnown, searchCost.oneCoreMillis(), search.states());
+        }
+
+        /** Ends the composition, unless the search has ended for lack of room and the composition still has time. */
+        private void requireLastChance(Standing standing) {
+            Optional<NoVerdictException> lack = lackOfRoom();
+            if (lack.isPresent()) {
+                showComposition(true);
+                if (policy.compositionLeadsRetry(standing)) {
+                    return;
+                }
+                run.outOfRoom().complete(lack.orElseThrow());
+                long lastChanceMillis = Math.clamp(
+                        LAST_CHANCE_FACTOR * standing.searchedMillis(),
+                        LEAST_LAST_CHANCE_MILLIS,
+                        MOST_LAST_CHANCE_MILLIS);
+                if (policy.compositionLeads(standing) || standing.composedMillis() < lastChanceMillis) {
+                    return;
+                }
+            } else if (allKnown && CHEAPER_FACTOR * millis() < standing.searchedMillis()) {
+                compositionForecast = Optional.of(new Forecast(true, millis(), 1));
+            }
+            throw end(Ending.OUTRUN);
+        }
+
+        private NoVerdictException end(Ending why) {
+            ending = why;
+            return new NoVerdictException(Reason.OVER_BUDGET, "exploration is ahead");
         }
     }
 
-    /** Returns what the race that gave this answer teaches. */
-    Forecast forecast(Answer answer) {
-        return answer.source() == Source.COMPOSED
-                ? new Forecast(true, TimeUnit.NANOSECONDS.toMillis(composedNanos + lapNanos.getAsLong()), 1)
-                : searchCost.forecast();
-    }
-
-    @Override
-    public void poll(long statesKnown) {
-        composedNanos += lapNanos.getAsLong();
-        long known = Math.min(statesKnown, maxStates);
-        grownAtNanos = known > knownStates ? composedNanos : grownAtNanos;
-        knownStates = known;
-        while (true) {
-            run.throwIfCancelled();
-            boolean tracing = searchIsTracing();
-            Standing standing = standing(tracing);
-            if (run.exploring() && run.explore().outcome().isDone()) {
-                requireLastChance(run.explore().outcome(), standing);
-                return;
-            }
-            int cores = run.cores();
-            steerSearch(standing, cores, tracing);
-            if (!tracing && policy.mayCompose(standing, cores)) {
-                return;
-            }
-            awaitSearchBriefly();
-        }
-    }
-
-    @Override
-    public void used(ComponentUse use) {
-        components.add(use);
-    }
-
-    /** A composition that has long found no more states promises nothing, and neither does one that a search has passed. */
-    private Standing standing(boolean tracing) {
-        Progress search = run.searchProgress();
-        searchCost.observe(search, run.cores());
-        boolean stalled = composedNanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
-        return new Standing(
-                TimeUnit.NANOSECONDS.toMillis(composedNanos),
-                stalled || tracing ? 0 : knownStates,
-                search.cpuMillis(),
-                search.states());
-    }
-
-    /** The search then has all its counts, and needs the core that composes for its paths. */
-    private boolean searchIsTracing() {
-        return run.exploring()
-                && !run.explore().outcome().isDone()
-                && run.searchProgress().phase() == Progress.Phase.TRACING;
-    }
-
-    private void steerSearch(Standing standing, int cores, boolean tracing) {
-        run.showComposition(standing.composedMillis(), policy.compositionLeadsGroups(standing));
-        boolean maySearch = tracing || policy.maySearch(standing, cores);
-        if (maySearch || run.exploring()) {
-            long millis = standing.composedMillis() + standing.searchedMillis() / Math.max(1, cores);
-            if (millis >= nextSparingMillis || cores != sparingCores) {
-                sparingCores = cores;
-                nextSparingMillis = millis + SPARING_INTERVAL_MILLIS;
-                run.spareCore(policy.sparesCore(standing, cores));
-            }
-            run.explore();
-            run.pauseSearch(!maySearch);
-        }
-    }
-
-    /** Ends the composition, unless the search has ended for lack of room and the composition still has time. */
-    private void requireLastChance(CompletableFuture<Outcome> search, Standing standing) {
-        if (search.state() == Future.State.FAILED
-                && search.exceptionNow() instanceof NoVerdictException failure
-                && LACKS_OF_ROOM.contains(failure.reason())) {
-            run.showComposition(standing.composedMillis(), true);
-            if (policy.compositionLeadsRetry(standing)) {
-                return;
-            }
-            run.outOfRoom().complete(failure);
-            long lastChanceMillis = Math.clamp(
-                    LAST_CHANCE_FACTOR * standing.searchedMillis(), LEAST_LAST_CHANCE_MILLIS, MOST_LAST_CHANCE_MILLIS);
-            if (policy.compositionLeads(standing) || standing.composedMillis() < lastChanceMillis) {
-                return;
+    /** Lets the search work alone. Returns true once a trial is due or the search is out of room, and false at its end. */
+    private boolean awaitTrial() {
+        while (searchCost.oneCoreMillis() < policy.startMillis() || searchIsTracing()) {
+            searchAloneBriefly();
+            if (searchEnded()) {
+                return lackOfRoom().isPresent();
             }
         }
-        outrun = true;
-        throw new NoVerdictException(Reason.OVER_BUDGET, "exploration ended first");
+        return true;
     }
 
     /** A search that only hits a limit cannot say why, but the cause that ended the composition often does. */
@@ -185,19 +241,55 @@ final class MethodRace implements Budget {
         }
     }
 
-    /** The spaces that the losing composition got to were still built or reused, and tell which modules changed. */
+    /** The spaces that a losing composition got to were still built or reused, and tell which modules changed. */
     private Answer searched() {
-        run.showComposition(TimeUnit.NANOSECONDS.toMillis(composedNanos), false);
-        run.spareCore(false);
-        run.pauseSearch(false);
         do {
-            awaitSearchBriefly();
-            searchCost.observe(run.searchProgress(), run.cores());
-        } while (!run.explore().outcome().isDone());
+            searchAloneBriefly();
+        } while (!searchEnded());
         Outcome outcome = run.awaitExploration().outcome();
-        long built = components.stream().filter(ComponentUse::built).count();
+        long built = components.values().stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
-        return new Answer(outcome.withWork(work), Source.EXPLORED, List.copyOf(components));
+        return new Answer(outcome.withWork(work), Source.EXPLORED, List.copyOf(components.values()));
+    }
+
+    private void searchAloneBriefly() {
+        showComposition(false);
+        run.spareCoreFrom(CORES_THAT_SPARE_ONE);
+        run.pauseSearch(false);
+        observeSearch();
+        awaitSearchBriefly();
+        observeSearch();
+    }
+
+    private Progress observeSearch() {
+        Progress search = run.searchProgress();
+        searchCost.observe(search, run.cores());
+        run.expectCores(searchForecast
+                .filter(past -> searchCost.oneCoreMillis() < WIDENING_PART * past.cpuMillis())
+                .map(Forecast::usefulCores)
+                .orElse(1));
+        return search;
+    }
+
+    private void showComposition(boolean alone) {
+        run.showComposition(TimeUnit.NANOSECONDS.toMillis(allComposedNanos), alone);
+    }
+
+    private boolean searchEnded() {
+        return run.exploring() && run.explore().outcome().isDone();
+    }
+
+    private boolean searchIsTracing() {
+        return !searchEnded() && run.searchProgress().phase() == Progress.Phase.TRACING;
+    }
+
+    private Optional<NoVerdictException> lackOfRoom() {
+        Future<Outcome> search = run.explore().outcome();
+        return search.state() == Future.State.FAILED
+                        && search.exceptionNow() instanceof NoVerdictException failure
+                        && LACKS_OF_ROOM.contains(failure.reason())
+                ? Optional.of(failure)
+                : Optional.empty();
     }
 
     private void awaitSearchBriefly() {

@@ -31,7 +31,8 @@ final class PlannedRun implements TaskRun {
     private volatile boolean paused;
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
-    private boolean coreSpared;
+    private volatile int expectedCores = 1;
+    private int leastCoresToSpareOne = Integer.MAX_VALUE;
 
     PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
         this.members = members;
@@ -56,12 +57,13 @@ final class PlannedRun implements TaskRun {
         }
         Progress search = searchProgress();
         boolean composing = composingAlone || paused || (exploration == null && composedMillis > 0);
+        int usefulCores = search.phase() == Progress.Phase.TRACING ? 1 : Math.max(expectedCores, search.usefulCores());
         return new Progress(
                 search.states(),
                 search.frontier(),
                 composing ? Progress.Phase.COMPOSING : search.phase(),
                 search.cpuMillis() + composedMillis,
-                composingAlone ? 1 : Math.max(composing ? 2 : 1, search.usefulCores()),
+                composingAlone ? 1 : Math.max(composing ? 2 : 1, usefulCores),
                 search.memoryBytes());
     }
 
@@ -87,6 +89,11 @@ final class PlannedRun implements TaskRun {
         composingAlone = alone;
     }
 
+    /** Says that the search will soon have use for this many cores, however narrow it is now. */
+    void expectCores(int cores) {
+        expectedCores = cores;
+    }
+
     /** Says that the run only looks for paths, and has taken this long over it. */
     void showTracing(long millis) {
         tracing = new Progress(0, 0, Progress.Phase.TRACING, millis, 1, 0);
@@ -105,10 +112,10 @@ final class PlannedRun implements TaskRun {
         }
     }
 
-    /** Takes a core of the first member from the search, or gives it back. The search keeps the only core of a group. */
-    synchronized void spareCore(boolean spared) {
-        if (coreSpared != spared) {
-            coreSpared = spared;
+    /** Keeps the search off one core of the first member whenever the group has this many, which is at least two. */
+    synchronized void spareCoreFrom(int leastCores) {
+        if (leastCoresToSpareOne != leastCores) {
+            leastCoresToSpareOne = leastCores;
             resize(members);
         }
     }
@@ -175,7 +182,7 @@ final class PlannedRun implements TaskRun {
     }
 
     private synchronized List<Member> searchGroup() {
-        if (!coreSpared || cores() <= 1) {
+        if (cores() < leastCoresToSpareOne) {
             return members;
         }
         List<Member> group = new ArrayList<>(members);

@@ -182,12 +182,12 @@ public final class Planner implements AutoCloseable {
 
     private Answer race(
             Task task, TaskProfile profile, Optional<Forecast> forecast, CheckOptions options, PlannedRun run) {
-        MethodPolicy policy = new MethodPolicy(profile.clockRange() > 0, forecast);
-        MethodRace race = new MethodRace(run, policy, new WorkClock()::lap, options.maxStates());
+        MethodRace race =
+                new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
         Answer answer = race.decide(budget -> compose(task, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {
-            history.record(profile, race.forecast(answer));
+            history.record(profile, race.forecast());
         }
         return answer;
     }

@@ -3,9 +3,10 @@ package org.reachline.check.plan;
 /**
  * How far the two methods have come on one task.
  *
- * @param composedMillis the processor time that composition has taken
+ * @param composedMillis the processor time that the present composition has taken
  * @param knownStates the states that composition knows to exist, counting those passed while waiting
- * @param searchedMillis the processor time that the search has taken, on all its cores
+ * @param allKnown whether composition has found them all, and has only edges and paths left to do
+ * @param searchedMillis the processor time that the search would have taken so far on one core
  * @param searchedStates the states that the search has found
  */
-record Standing(long composedMillis, long knownStates, long searchedMillis, long searchedStates) {}
+record Standing(long composedMillis, long knownStates, boolean allKnown, long searchedMillis, long searchedStates) {}

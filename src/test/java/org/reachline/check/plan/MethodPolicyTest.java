@@ -16,18 +16,28 @@ final class MethodPolicyTest {
     private record Race(double states, long composeMillis, long searchMillis) {
         /** Returns the processor time of both methods until one has answered. */
         long cost(Optional<Forecast> forecast) {
-            MethodPolicy policy = new MethodPolicy(true, forecast);
+            MethodPolicy policy = MethodPolicy.first(true, forecast);
+            long dropped = 0;
             long composed = 0;
             long searched = 0;
             while (composed < composeMillis && searched < searchMillis) {
-                Standing standing = new Standing(composed, (long) (states * composed / composeMillis), searched, (long)
-                        (states * searched / searchMillis));
-                assertThat(policy.mayCompose(standing, 1) || policy.maySearch(standing, 1))
-                        .isTrue();
-                composed += policy.mayCompose(standing, 1) ? SLICE_MILLIS : 0;
-                searched += policy.maySearch(standing, 1) ? SLICE_MILLIS : 0;
+                Standing standing =
+                        new Standing(composed, (long) (states * composed / composeMillis), false, searched, (long)
+                                (states * searched / searchMillis));
+                if (searched < policy.startMillis()) {
+                    searched += SLICE_MILLIS;
+                } else if (policy.dropsComposition(standing)) {
+                    policy = policy.next(standing);
+                    dropped += composed;
+                    composed = 0;
+                } else {
+                    assertThat(policy.mayCompose(standing, 1) || policy.maySearch(standing, 1))
+                            .isTrue();
+                    composed += policy.mayCompose(standing, 1) ? SLICE_MILLIS : 0;
+                    searched += policy.maySearch(standing, 1) ? SLICE_MILLIS : 0;
+                }
             }
-            return composed + searched;
+            return dropped + composed + searched;
         }
     }
 
@@ -47,9 +57,9 @@ final class MethodPolicyTest {
     }
 
     @Test
-    void aLineThatWasSearchedIsSearchedFromTheStart() {
-        assertThat(new Race(1e8, 30_000, 3_000).cost(Optional.of(new Forecast(false, 3_000, 20))))
-                .isLessThan(3_200);
+    void aLineThatWasSearchedIsOnlySearched() {
+        assertThat(new Race(1e8, 30_000, 3_000).cost(Optional.of(new Forecast(false, 1_500, 20))))
+                .isEqualTo(3_000);
     }
 
     @Test
@@ -60,16 +70,16 @@ final class MethodPolicyTest {
 
     @Test
     void aWrongForecastCostsABoundedTime() {
-        assertThat(new Race(1e12, 5_000, NEVER).cost(Optional.of(new Forecast(false, 100_000, 20))))
-                .isLessThan(7_000);
+        assertThat(new Race(1e12, 5_000, NEVER).cost(Optional.of(new Forecast(false, 2_000, 20))))
+                .isLessThan(15_000);
         assertThat(new Race(1e8, NEVER, 3_000).cost(Optional.of(new Forecast(true, 2_000, 1))))
-                .isLessThan(9_000);
+                .isLessThan(13_000);
     }
 
     @Test
     void noForecastKeepsAGroupIdleForLong() {
-        MethodPolicy policy = new MethodPolicy(true, Optional.of(new Forecast(true, 275_000, 1)));
-        Standing standing = new Standing(10_000, 0, 0, 0);
+        MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(true, 275_000, 1)));
+        Standing standing = new Standing(31_000, 0, false, 0, 0);
 
         assertThat(policy.compositionLeadsGroups(standing)).isFalse();
         assertThat(policy.maySearch(standing, 400)).isTrue();
@@ -78,11 +88,11 @@ final class MethodPolicyTest {
 
     @Test
     void aSearchIsTriedEvenBehindACompositionThatIsFarAhead() {
-        MethodPolicy policy = new MethodPolicy(true, Optional.empty());
+        MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
 
-        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, 0, 0), 1))
+        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, false, 0, 0), 1))
                 .isTrue();
-        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, 1_000, 1), 1))
+        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, false, 1_000, 1), 1))
                 .isFalse();
     }
 }

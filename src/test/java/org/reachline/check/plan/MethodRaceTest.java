@@ -38,8 +38,7 @@ final class MethodRaceTest {
         exploration.resize(members);
         return exploration;
     });
-    private final MethodRace race = new MethodRace(
-            run, new MethodPolicy(true, Optional.empty()), Duration.ofSeconds(1)::toNanos, Long.MAX_VALUE);
+    private final MethodRace race = race(Optional.empty());
 
     @Test
     void aCompositionThatIsFarAheadAnswersWithNoExploration() {
@@ -118,14 +117,13 @@ final class MethodRaceTest {
     }
 
     @Test
-    void aSearchKeepsItsStatesThroughResizingAndGetsAllCoresOnceCompositionGivesUp() {
+    void aSearchSharesNoCoreOfAGroupAndGetsAllOnceCompositionGivesUp() {
         exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 90_000, 50, 0);
 
         Answer answer = race.decide(budget -> {
             budget.poll(0);
-            run.resize(nodes(8));
-            budget.poll(0);
-            assertThat(exploration.threads).containsExactly(0, 1, 1, 1, 1, 1, 1, 1);
+            run.resize(nodes(3));
+            assertThat(exploration.threads).containsExactly(0, 1, 1);
             run.resize(nodes(1));
             assertThat(exploration.threads).containsExactly(1);
             run.resize(nodes(3));
@@ -139,6 +137,69 @@ final class MethodRaceTest {
     }
 
     @Test
+    void aLosingCompositionIsDroppedAndTriedForLongerIfTheSearchLasts() {
+        run.resize(nodes(3));
+        List<Integer> polls = new ArrayList<>();
+
+        Answer answer = race.decide(budget -> {
+            if (polls.size() == 2) {
+                return COMPOSED;
+            }
+            int count = 0;
+            try {
+                for (; ; count++) {
+                    budget.poll(0);
+                }
+            } finally {
+                polls.add(count + 1);
+                exploration.progress = new Progress(1, 1, Phase.SEARCHING, 1_000_000L << (4 * polls.size()), 3, 0);
+            }
+        });
+
+        assertThat(answer).isEqualTo(COMPOSED);
+        assertThat(polls).containsExactly(3, 12);
+        assertThat(exploration.starts).isEqualTo(1);
+    }
+
+    @Test
+    void aLineThatWasSearchedIsNotComposedAndAsksForItsCoresAtOnce() {
+        exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100, 1, 0);
+        exploration.outcome().complete(OUTCOME);
+
+        Answer answer = race(Optional.of(new Forecast(false, 50_000, 40))).decide(_ -> {
+            throw new AssertionError("composed");
+        });
+
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        assertThat(run.progress().usefulCores()).isEqualTo(40);
+    }
+
+    @Test
+    void aLineThatWasSearchedIsComposedOnceItTakesFarLongerOrIsOutOfRoom() {
+        Optional<Forecast> forecast = Optional.of(new Forecast(false, 1_000, 40));
+        exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100_000, 1, 0);
+        assertThat(race(forecast).decide(_ -> COMPOSED)).isEqualTo(COMPOSED);
+        assertThat(run.progress().usefulCores()).isEqualTo(1);
+
+        exploration.progress = Progress.NONE;
+        exploration.outcome().completeExceptionally(new NoVerdictException(Reason.OUT_OF_MEMORY, "full"));
+        assertThat(race(forecast).decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
+    }
+
+    @Test
+    void aGroupThatOutrunsAFarCheaperCompositionTeachesToCompose() {
+        exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100_000, 1, 0);
+        run.explore().outcome().complete(OUTCOME);
+
+        race.decide(budget -> {
+            budget.allStatesKnown();
+            return pollThenAnswer(budget, 10);
+        });
+
+        assertThat(race.forecast()).isEqualTo(new Forecast(true, 1_000, 1));
+    }
+
+    @Test
     void aLackOfMemoryIsReportedAsSoonAsCompositionPromisesNothing() {
         NoVerdictException full = new NoVerdictException(Reason.OUT_OF_MEMORY, "full");
         run.explore().outcome().completeExceptionally(full);
@@ -146,7 +207,7 @@ final class MethodRaceTest {
 
         assertThatThrownBy(() -> race.decide(budget -> {
                     while (true) {
-                        budget.poll(350_000_000);
+                        budget.poll(700_000_000);
                         reported.add(run.outOfRoom().isDone());
                     }
                 }))
@@ -154,6 +215,11 @@ final class MethodRaceTest {
 
         assertThat(reported).containsExactly(false, false, false, true, true, true);
         assertThat(run.outOfRoom()).isCompletedWithValue(full);
+    }
+
+    /** Each poll of its composition takes a second. */
+    private MethodRace race(Optional<Forecast> forecast) {
+        return new MethodRace(run, true, forecast, Duration.ofSeconds(1)::toNanos, Long.MAX_VALUE);
     }
 
     private static List<Member> nodes(int count) {

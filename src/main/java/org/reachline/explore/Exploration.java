@@ -39,6 +39,9 @@ public interface Exploration {
     /** Makes the workers rest, or search on. A paused attempt keeps its states, and can still be resized or suspended. */
     void pause(boolean paused);
 
+    /** Says whether the first member has an idle core besides its workers', on which paths may be sought during the search. */
+    default void offerSpareCore(boolean offered) {}
+
     /** Commits a checkpoint and then ends the attempt as interrupted, so that another group can take over. */
     void suspend();
 

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
+import org.reachline.check.plan.PlannedRun.SpareCore;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
 import org.reachline.task.NoVerdictException;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MethodRace {
     private static final long WAIT_MILLIS = 20;
-
-    /** A group this large always keeps a core for composition and paths: to take it and give it back costs two moves. */
-    private static final int CORES_THAT_SPARE_ONE = 12;
 
     /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
     private static final double WIDENING_PART = 0.25;
@@ -122,7 +120,7 @@ final class MethodRace {
 
         Trial() {
             var _ = lapNanos.getAsLong();
-            run.spareCoreFrom(2);
+            run.spare(SpareCore.FOR_COMPOSITION);
         }
 
         @Override
@@ -254,7 +252,7 @@ final class MethodRace {
 
     private void searchAloneBriefly() {
         showComposition(false);
-        run.spareCoreFrom(CORES_THAT_SPARE_ONE);
+        run.spare(SpareCore.FOR_PATHS);
         run.pauseSearch(false);
         observeSearch();
         awaitSearchBriefly();

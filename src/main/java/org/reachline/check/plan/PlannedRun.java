@@ -32,7 +32,21 @@ final class PlannedRun implements TaskRun {
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
     private volatile int expectedCores = 1;
-    private int leastCoresToSpareOne = Integer.MAX_VALUE;
+    private SpareCore spareCore = SpareCore.NONE;
+
+    /** What a core of the first member is kept for, and from which size of the group on. */
+    enum SpareCore {
+        NONE(Integer.MAX_VALUE),
+        FOR_COMPOSITION(2),
+        /** To take a core and give it back costs two moves, so a large group keeps it between compositions too. */
+        FOR_PATHS(12);
+
+        private final int leastCores;
+
+        SpareCore(int leastCores) {
+            this.leastCores = leastCores;
+        }
+    }
 
     PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
         this.members = members;
@@ -109,13 +123,13 @@ final class PlannedRun implements TaskRun {
         Exploration started = exploration;
         if (started != null) {
             started.resize(searchGroup());
+            started.offerSpareCore(spareCore == SpareCore.FOR_PATHS && cores() >= spareCore.leastCores);
         }
     }
 
-    /** Keeps the search off one core of the first member whenever the group has this many, which is at least two. */
-    synchronized void spareCoreFrom(int leastCores) {
-        if (leastCoresToSpareOne != leastCores) {
-            leastCoresToSpareOne = leastCores;
+    synchronized void spare(SpareCore use) {
+        if (spareCore != use) {
+            spareCore = use;
             resize(members);
         }
     }
@@ -145,13 +159,10 @@ final class PlannedRun implements TaskRun {
         throwIfCancelled();
         Exploration started = exploration;
         if (started == null) {
-            List<Member> group = searchGroup();
-            started = explorer.apply(group);
+            started = explorer.apply(searchGroup());
             synchronized (this) {
                 exploration = started;
-                if (!group.equals(searchGroup())) {
-                    resize(members);
-                }
+                resize(members);
             }
             throwIfCancelled();
         }
@@ -182,7 +193,7 @@ final class PlannedRun implements TaskRun {
     }
 
     private synchronized List<Member> searchGroup() {
-        if (cores() < leastCoresToSpareOne) {
+        if (cores() < spareCore.leastCores) {
             return members;
         }
         List<Member> group = new ArrayList<>(members);

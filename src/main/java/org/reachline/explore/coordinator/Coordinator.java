@@ -23,12 +23,11 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
-import org.reachline.witness.Tracer;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
  * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController} takes them to the counts. It then dismisses them, and finds the paths
- * to what they sighted, also if they ended without a verdict.
+ * to what they sighted, also if they ended without a verdict. With a core to spare, it begins on those paths at once.
  */
 public final class Coordinator extends Actor {
     /** A search that is over by then was bounded. */
@@ -51,11 +50,12 @@ public final class Coordinator extends Actor {
     private boolean proofTried;
     private boolean searching = true;
     private @Nullable Runnable restart;
+    private @Nullable Paths paths;
     private @Nullable Tracing tracing;
     private @Nullable NoVerdictException noVerdict;
 
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
-    private record Tracing(Tracer tracer, long mostVisits, Consumer<List<Witness>> then) {}
+    private record Tracing(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {}
 
     /** The outcome is held back until {@code freed} completes. */
     public Coordinator(Session session, Assignment assignment, CheckpointLog log, CompletableFuture<Void> freed) {
@@ -149,7 +149,16 @@ public final class Coordinator extends Actor {
             proofTried = true;
             session.space().refuseIfUnbounded();
         }
-        return waves.advance();
+        long restNanos = waves.advance();
+        boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
+        return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
+    }
+
+    private Paths paths() {
+        if (paths == null) {
+            paths = new Paths(session.space().task(), session.environment().memory());
+        }
+        return paths;
     }
 
     private void restartWith(Runnable afterDismissal) {
@@ -165,6 +174,9 @@ public final class Coordinator extends Actor {
     /** No worker is needed for the paths, so none is waited for, and no fault of theirs matters any more. */
     private void finish(boolean complete) {
         searching = false;
+        if (!complete) {
+            paths().close();
+        }
         List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
         List<Sighting> goals = complete ? ledger.sightings() : ledger.faults().subList(0, 1);
         trace(goals, Long.MAX_VALUE, witnesses -> {
@@ -195,6 +207,7 @@ public final class Coordinator extends Actor {
         NoVerdictException explained =
                 WidestRanges.explain(limit, session.space().task());
         noVerdict = explained;
+        paths().close();
         trace(ledger.sightings(), MOST_VISITS_AFTER_FAILURE, witnesses -> giveUp(explained.withWitnesses(witnesses)));
     }
 
@@ -203,9 +216,7 @@ public final class Coordinator extends Actor {
         handle.show(ledger.traced(0));
         Runnable begin = () -> {
             waves.cancelAll();
-            Tracer tracer = new Tracer(
-                    session.space().task(), goals, session.environment().memory(), Witness.MAX_MOVES);
-            tracing = new Tracing(tracer, mostVisits, then);
+            tracing = new Tracing(goals, mostVisits, then);
         };
         roster.dismissAll(begin);
         if (tracing == null) {
@@ -215,15 +226,15 @@ public final class Coordinator extends Actor {
 
     private void traceSome(Tracing current) {
         long beforeNanos = session.nanoTime();
-        boolean unfinished = current.tracer().advance();
+        boolean unfinished = paths().advanceAfterSearch(current.goals());
         handle.show(ledger.traced(session.nanoTime() - beforeNanos));
-        if (!unfinished || current.tracer().visits() > current.mostVisits()) {
-            current.then().accept(current.tracer().witnesses());
+        if (!unfinished || paths().visits() > current.mostVisits()) {
+            current.then().accept(paths().witnesses(current.goals()));
         }
     }
 
     private void giveUp(RuntimeException cause) {
-        List<Witness> found = tracing == null ? List.of() : tracing.tracer().witnesses();
+        List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals());
         leave();
         handle.fail(cause instanceof NoVerdictException limit ? limit.withWitnesses(found) : cause);
     }
@@ -231,8 +242,8 @@ public final class Coordinator extends Actor {
     private void leave() {
         searching = false;
         roster.dismissAll(() -> {});
-        if (tracing != null) {
-            tracing.tracer().close();
+        if (paths != null) {
+            paths.close();
         }
         end();
     }

@@ -22,6 +22,7 @@ final class Handle implements Exploration {
     private volatile List<Sighting> sightings = List.of();
     private volatile boolean suspending;
     private volatile boolean paused;
+    private volatile boolean spareCore;
     private volatile List<MarkingList> markings = List.of();
 
     /** The outcome is held back until {@code freed} completes. */
@@ -62,6 +63,11 @@ final class Handle implements Exploration {
     }
 
     @Override
+    public void offerSpareCore(boolean offered) {
+        spareCore = offered;
+    }
+
+    @Override
     public void suspend() {
         suspending = true;
     }
@@ -77,6 +83,10 @@ final class Handle implements Exploration {
 
     boolean paused() {
         return paused;
+    }
+
+    boolean hasSpareCore() {
+        return spareCore;
     }
 
     boolean suspending() {

@@ -187,6 +187,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public void offerSpareCore(boolean offered) {
+            exploration.offerSpareCore(offered);
+        }
+
+        @Override
         public void suspend() {
             exploration.suspend();
         }

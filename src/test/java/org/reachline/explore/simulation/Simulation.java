@@ -143,6 +143,7 @@ final class Simulation {
         timeline.after(calmNanos(), () -> {
             if (resizesLeft-- > 0) {
                 current.resize(drawGroup());
+                current.offerSpareCore(resizesLeft % 2 == 0);
                 scheduleResize();
             }
         });

@@ -1,0 +1,107 @@
+package org.reachline.explore.coordinator;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.shard.Sighting;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.witness.Tracer;
+
+/**
+ * Finds the paths to a search's sightings, a slice at a time, beside the search and after it. Goals that are sighted
+ * while one {@link Tracer} is at work wait for the next. Used by the coordinator's thread.
+ */
+final class Paths implements AutoCloseable {
+    private final Task task;
+    private final MemoryPool memory;
+    private final Map<Goal, Witness> settled = new LinkedHashMap<>();
+
+    /** The goals that have been given to a tracer. */
+    private final Set<Goal> tried = new HashSet<>();
+
+    private @Nullable Tracer tracer;
+    private boolean searchEnded;
+
+    Paths(Task task, MemoryPool memory) {
+        this.task = task;
+        this.memory = memory;
+    }
+
+    /** Works while the search runs, which has the first claim on the memory. Returns whether more can be done now. */
+    boolean advanceBesideSearch(List<Sighting> sightings) {
+        if (memory.usedBytes() > memory.limitBytes() / 2) {
+            close();
+            return false;
+        }
+        return advance(sightings);
+    }
+
+    /** Works once the search has freed its memory, also on what lacked memory before. Returns whether more is left. */
+    boolean advanceAfterSearch(List<Sighting> sightings) {
+        if (!searchEnded && tracer == null) {
+            searchEnded = true;
+            tried.retainAll(settled.keySet());
+        }
+        return advance(sightings) || !searchEnded;
+    }
+
+    /** Returns the effort that the tracer at work has made. */
+    long visits() {
+        return tracer == null ? 0 : tracer.visits();
+    }
+
+    /** Returns a witness for each sighting, with the paths that are found by now, in the order of their finding. */
+    List<Witness> witnesses(List<Sighting> sightings) {
+        keepFound();
+        Map<Goal, Witness> byGoal = new LinkedHashMap<>(settled);
+        byGoal.keySet()
+                .retainAll(new HashSet<>(sightings.stream().map(Sighting::goal).toList()));
+        sightings.forEach(sighting ->
+                byGoal.putIfAbsent(sighting.goal(), Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND)));
+        return List.copyOf(byGoal.values());
+    }
+
+    /** Ends the tracer at work, and keeps its paths. */
+    @Override
+    public void close() {
+        if (tracer != null) {
+            keepFound();
+            tracer.close();
+            tracer = null;
+        }
+    }
+
+    private boolean advance(List<Sighting> sightings) {
+        if (tracer == null) {
+            List<Sighting> untried = sightings.stream()
+                    .filter(sighting -> !tried.contains(sighting.goal()))
+                    .toList();
+            if (untried.isEmpty()) {
+                return false;
+            }
+            untried.forEach(sighting -> tried.add(sighting.goal()));
+            int usedMoves = settled.values().stream()
+                    .mapToInt(witness -> witness.moves().size())
+                    .sum();
+            tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES - usedMoves);
+        }
+        if (!tracer.advance()) {
+            close();
+        }
+        return true;
+    }
+
+    private void keepFound() {
+        if (tracer != null) {
+            tracer.witnesses().stream()
+                    .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)
+                    .forEach(witness -> settled.put(witness.goal(), witness));
+        }
+    }
+}

@@ -16,9 +16,9 @@ import org.reachline.semantics.Net;
 import org.reachline.semantics.Nets;
 
 /**
- * The order of each configuration's places, which is that of their clocks in a diagram. Timed
- * places come first, and those of much shorter timers before the others. Instances that signal each other stand close, and places that a switch keeps have the same order
- * on both sides of it. It depends only on the task. Immutable.
+ * The order of each configuration's places, which is that of their clocks in a diagram. Timed places come first, and those of
+ * much shorter timers before the others. Then a line runs from its end to its start, and instances that signal each other
+ * stand close. Places that a switch keeps have the same order on both sides of it. It depends only on the task. Immutable.
  */
 public final class PlaceOrder {
     /** Numbers the places of all configurations through. */
@@ -46,7 +46,9 @@ public final class PlaceOrder {
                 .map(kept::leastWith)
                 .toArray();
         int[] instanceOfClass = instancesOfClasses(nets);
-        int[] instanceRanks = Lineup.positions(classes.length, signalGroups(nets, instanceOfClass));
+        int[][] groups = signalGroups(nets, instanceOfClass);
+        int[] instanceRanks = Lineup.positions(classes.length, groups);
+        int[] stages = stages(nets, instanceOfClass, groups);
         int[] magnitudes = magnitudesOfStops(nets, instanceOfClass);
         placesInOrder = new int[nets.size()][];
         positions = new int[nets.size()][];
@@ -57,6 +59,7 @@ public final class PlaceOrder {
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
                             .thenComparingInt(place -> magnitudes[instanceOfClass[classOf(configuration, place)]])
+                            .thenComparingInt(place -> -stages[instanceOfClass[classOf(configuration, place)]])
                             .thenComparingInt(place -> instanceRanks[instanceOfClass[classOf(configuration, place)]])
                             .thenComparingInt(place -> classOf(configuration, place)))
                     .mapToInt(Integer::intValue)
@@ -97,18 +100,33 @@ public final class PlaceOrder {
         return firstOfConfiguration[configuration] + place;
     }
 
-    /** Returns, for each instance, the logarithm to the base 4 of its longest timer. */
+    private int[] stages(Nets nets, int[] instanceOfClass, int[][] groups) {
+        MaterialFlow flow = new MaterialFlow();
+        for (int index = 0; index < nets.size(); index++) {
+            int configuration = index;
+            flow.add(nets.get(configuration), place -> instanceOfClass[classOf(configuration, place)]);
+        }
+        return flow.stages(classes.length, groups);
+    }
+
+    /** Ranks the instances by their longest timers. A rank ends only where the next timer is at least twice as long. */
     private int[] magnitudesOfStops(Nets nets, int[] instanceOfClass) {
-        int[] magnitudes = new int[classes.length];
+        long[] longest = new long[classes.length];
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             Net net = nets.get(configuration);
             for (int place = 0; place < net.placeCount(); place++) {
                 int instance = instanceOfClass[classOf(configuration, place)];
-                int magnitude = (Long.SIZE - 1 - Long.numberOfLeadingZeros(net.stop(place) + 1)) / 2;
-                magnitudes[instance] = Math.max(magnitudes[instance], magnitude);
+                longest[instance] = Math.max(longest[instance], net.stop(place));
             }
         }
-        return magnitudes;
+        long[] stops = Arrays.stream(longest).distinct().sorted().toArray();
+        int[] gapsBelow = new int[stops.length];
+        for (int index = 1; index < stops.length; index++) {
+            gapsBelow[index] = gapsBelow[index - 1] + (stops[index] >= 2 * stops[index - 1] ? 1 : 0);
+        }
+        return Arrays.stream(longest)
+                .mapToInt(stop -> gapsBelow[Arrays.binarySearch(stops, stop)])
+                .toArray();
     }
 
     /** Names the basic instance of each class by the least class in it. */

@@ -287,6 +287,6 @@ public final class ClockSets {
         unions.forget(cacheBits);
         projector.forget(cacheBits);
         elapse.forget(cacheBits);
-        counter.forget(cacheBits);
+        counter.forget();
     }
 }

@@ -23,6 +23,7 @@ import org.reachline.task.MemoryAccount;
 final class MomentCounter {
     private static final int BLOCK = 64;
     private static final int MOST_POOL_WORDS = 1 << 17;
+    private static final int WORDS_PER_ROW = 16;
 
     // A row in the pool: these fields, and then its counts.
     private static final int FIRST = 0;
@@ -35,8 +36,11 @@ final class MomentCounter {
     private final MemoryAccount memory;
     private final OperationCache rows;
     private final List<Sums> sumsByDepth = new ArrayList<>();
+
+    /** Begins with a block of ones, which are the counts below the last level. */
     private long[] pool;
-    private int poolEnd;
+
+    private int poolEnd = BLOCK;
     private long blockStart;
     /** The work of the present count. Once it exceeds the set's size, the later waits are counted by members. */
     private long runs;
@@ -54,19 +58,23 @@ final class MomentCounter {
         this.memory = memory;
         rows = new OperationCache(memory);
         pool = memory.newLongs(4 * BLOCK);
+        Arrays.fill(pool, 0, BLOCK, 1);
     }
 
-    void forget(int cacheBits) {
-        rows.clear(cacheBits);
-        poolEnd = 0;
+    void forget() {
+        if (poolEnd > BLOCK) {
+            rows.clear(Math.max(CacheSize.FIRST_BITS, Integer.numberOfTrailingZeros(pool.length / WORDS_PER_ROW)));
+            poolEnd = BLOCK;
+        }
     }
 
-    /** Throws {@link ArithmeticException} if the count overflows a long. */
+    /** Throws {@link ArithmeticException} if the count or the size of the set overflows a long. */
     long count(int set, MomentQuery query, Interval waits) {
         long total = 0;
+        long size = store.size(set);
         runs = 0;
         for (blockStart = waits.low(); set != EMPTY && blockStart <= waits.high() && blockStart < INFINITY; ) {
-            if (runs > 0 && runs > store.size(set)) {
+            if (runs > size) {
                 return Math.addExact(total, MemberCounter.count(store, set, query, blockStart, waits.high()));
             }
             int row = row(set, query, 0);
@@ -146,7 +154,7 @@ final class MomentCounter {
         if (shortest < blockStart + BLOCK) {
             int first = (int) (shortest - blockStart);
             int last = (int) Math.min(longest - blockStart, BLOCK - 1);
-            int counts = -1;
+            int counts = first;
             MomentQuery below = branch.below();
             if (below != null && first <= last) {
                 int row = row(child, below, depth + 1);
@@ -155,20 +163,43 @@ final class MomentCounter {
                 last = Math.min(last, (int) pool[row + LAST]);
                 next = pool[row + NEXT];
             }
-            for (int index = first; index <= last; index++) {
-                long wait = blockStart + index;
-                long highest = Math.min(untilValue(guard.high(), wait), wait == 0 ? high : untilValue(deadline, wait));
-                long values = Math.max(0, Math.min(high, highest) - Math.max(low, guard.low() - wait) + 1);
-                long members = counts < 0 ? values : Math.multiplyExact(values, pool[counts + index - first]);
-                sums.counts[index] = Math.addExact(sums.counts[index], members);
-            }
             if (first <= last) {
+                if (low == high) {
+                    addRow(sums.counts, first, last, counts - first);
+                } else {
+                    addWeightedRow(sums.counts, first, last, counts - first, low, high, deadline, guard);
+                }
                 sums.first = Math.min(sums.first, first);
                 sums.last = Math.max(sums.last, last);
             }
         }
         if (next <= longest) {
             sums.next = Math.min(sums.next, next);
+        }
+    }
+
+    /** Adds the counts in the pool that lie {@code shift} from their waits. No sum exceeds the size of the whole set. */
+    private void addRow(long[] sums, int first, int last, int shift) {
+        long[] counts = pool;
+        for (int index = first; index <= last; index++) {
+            sums[index] += counts[index + shift];
+        }
+    }
+
+    /** Does the same once for each value from {@code low} to {@code high} that the wait takes into a guard. */
+    private void addWeightedRow(
+            long[] sums, int first, int last, int shift, long low, long high, long deadline, Interval guard) {
+        long[] counts = pool;
+        long reach = Math.min(guard.high(), deadline);
+        long highest = reach == INFINITY ? Long.MAX_VALUE : reach - blockStart;
+        long lowest = guard.low() - blockStart;
+        int index = first;
+        if (blockStart + index == 0) {
+            sums[index++] += Math.max(0, Math.min(high, guard.high()) - Math.max(low, lowest) + 1) * counts[shift];
+        }
+        for (; index <= last; index++) {
+            long values = Math.min(high, highest - index) - Math.max(low, lowest - index) + 1;
+            sums[index] += Math.max(0, values) * counts[index + shift];
         }
     }
 
@@ -182,8 +213,7 @@ final class MomentCounter {
             if (pool.length < MOST_POOL_WORDS) {
                 pool = memory.resize(pool, 2L * pool.length);
             }
-            rows.clear();
-            poolEnd = 0;
+            forget();
         }
         int row = poolEnd;
         pool[row + FIRST] = sums.first;

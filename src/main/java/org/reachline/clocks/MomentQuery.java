@@ -26,6 +26,7 @@ public final class MomentQuery {
     private final Interner interner;
     private final List<Interval> crossings;
     private final Long2ObjectOpenHashMap<Branch> byValue = new Long2ObjectOpenHashMap<>(0);
+    private @Nullable Branch forAllValues;
 
     /**
      * What is fixed about a level.
@@ -116,11 +117,14 @@ public final class MomentQuery {
     }
 
     Branch branch(long value) {
-        long key = branches ? value : 0;
-        Branch known = byValue.get(key);
+        if (!branches) {
+            forAllValues = forAllValues == null ? follow(0) : forAllValues;
+            return forAllValues;
+        }
+        Branch known = byValue.get(value);
         if (known == null) {
-            known = follow(key);
-            byValue.put(key, known);
+            known = follow(value);
+            byValue.put(value, known);
         }
         return known;
     }

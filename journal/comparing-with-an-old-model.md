@@ -23,6 +23,22 @@ come from the parsed text, each statement written in a normal form. Renames are 
 came, in their order, and count only if the module is then equal. A wrong guess can so list a module that has not changed, but never hide one.
 The canonical labelling would also see a rename together with a reordering, but it has no form for a module with open parameters.
 
+## What a comparison may claim
+
+The first version took set differences of finding names. So a deleted invariant was "fixed", one known standstill hid all new ones,
+and a check that stopped at a known finding was "nothing new". A finding now has a configuration, and is fixed only if it was looked for.
+
+Warnings are compared by subject: an input, a transition or a configuration. Lines move with every edit, and messages group and count
+their subjects, so neither can serve.
+
+A trial on a new plant of 5,676 states had 21 planted bugs. Twelve gave a new finding, and two a new warning. Three more removed or weakened the
+invariant that would have shown them, or added `allow`, and were called "nothing new". That led to `weakened`. It does not change the exit code of
+`--new-only`, since changing an invariant is everyday work. It reads both models once more: 30 stored revisions of a small night took 3.8 and 4.9 s on
+four cores, against 3.5 s in the last release.
+
+Four bugs still pass. A forgotten `keep` and a forgotten `anytime` give other valid models. A door that retries for ever needs a liveness
+property. A switch back that never opens would need each guard as a goal of every task, which was not built.
+
 ## The cause of a deadlock
 
 In a deadlock every module waits. They are ordered: those that nothing could move, those away from their first marking, the rest.

@@ -9,7 +9,7 @@ import org.reachline.task.NoVerdictException;
  */
 public final class SearchBudget {
     /** What an edge costs beside its net's size. */
-    private static final long EDGE_WORK = 64;
+    private static final int EDGE_WORK = 64;
 
     private long workLeft;
 
@@ -23,11 +23,7 @@ public final class SearchBudget {
 
     /** Pays for one edge of a net, or one try at a step. Throws {@link NoVerdictException} once the work is spent. */
     void spendOnEdge(Configuration net) {
-        spend(edgeWork(net));
-    }
-
-    public static long edgeWork(Configuration net) {
-        return EDGE_WORK + net.places().size() + net.transitions().size();
+        spend(EDGE_WORK + net.places().size() + net.transitions().size());
     }
 
     /** Throws {@link NoVerdictException} once the work is spent. */

@@ -27,8 +27,6 @@ import org.reachline.task.NoVerdictException;
 public final class StandstillSearch {
     private static final long WORK_OF_A_SEARCH = 200_000_000;
     private static final long REMEMBERED_BYTES = 4 << 20;
-    private static final int BYTES_OF_A_STATE = 128;
-    private static final int BYTES_OF_A_PLACE = Integer.BYTES + Long.BYTES;
     /** A state that a search holds costs this much work for each byte, which limits its memory. */
     private static final int WORK_OF_A_BYTE = 4;
 
@@ -170,6 +168,6 @@ public final class StandstillSearch {
     }
 
     private static long bytesOf(State state) {
-        return BYTES_OF_A_STATE + (long) BYTES_OF_A_PLACE * state.marking().length;
+        return State.heapBytes(state.marking().length);
     }
 }

@@ -12,6 +12,11 @@ public record State(int configuration, int[] marking, long[] clocks) {
         return new State(configuration, marking, new long[marking.length]);
     }
 
+    /** Returns about how much of the heap a state with this many places takes in a hash map. */
+    public static long heapBytes(int places) {
+        return 128 + (long) (Integer.BYTES + Long.BYTES) * places;
+    }
+
     /** Returns the tokens and clocks of some places, in their order, as a state of the configuration 0. */
     public State select(int[] places) {
         int[] tokens = new int[places.length];

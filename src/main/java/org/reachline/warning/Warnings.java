@@ -57,13 +57,13 @@ public final class Warnings {
             ParsedModel parsed, List<Share> shares, CycleSample sample, List<Integer> undecided) {
         Warnings warnings = new Warnings(parsed, shares);
         return Stream.of(
+                        warnings.timeLockUndecided(undecided),
                         warnings.unconnected(parsed.openInputs()),
                         ZeroTimeCycles.find(
                                 parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
                         warnings.neverEntered(),
                         warnings.neverFired(),
-                        warnings.switchOnly(),
-                        warnings.timeLockUndecided(undecided))
+                        warnings.switchOnly())
                 .flatMap(Warnings::capped)
                 .toList();
     }

@@ -51,7 +51,7 @@ export function counterexamples(job, result, asked) {
   return element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
 }
 
-// Returns each finding's counterexample by its name, the new ones first.
+// Returns each finding's counterexample by its name, the new ones first, and of those the ones with a path.
 function findingsOf(result) {
   const ofRow = (row) => row.counterexamples.filter(({ kind }) => kind !== "deadlock" || !row.deadlock_allowed);
   const traces = result.configurations?.flatMap(ofRow) ?? result.counterexamples ?? [result.counterexample];
@@ -59,6 +59,6 @@ function findingsOf(result) {
     ...traces.filter(Boolean).map((trace) => [findingName(trace), trace]),
     ...propertyFailures(result).map(({ finding, counterexample }) => [finding, counterexample]),
   ];
-  const fresh = ([name]) => isNew(name, result.against);
-  return new Map([...all.filter(fresh), ...all.filter((one) => !fresh(one))]);
+  const rank = ([name, trace]) => (isNew(name, result.against) ? 0 : 2) + (trace ? 0 : 1);
+  return new Map(all.sort((a, b) => rank(a) - rank(b)));
 }

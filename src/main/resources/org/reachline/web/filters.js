@@ -53,7 +53,7 @@ export function filterControls(filters, owners, change) {
     },
     owner,
     owners,
-    text("model", "Model", { placeholder: "part of the path" }),
+    text("model", "Model", { placeholder: "any part" }),
     choice(
       "status",
       "Status",

@@ -33,7 +33,13 @@ export function jobView(root, job, choice) {
       heading,
       element("h1", {}, element("bdi", {}, result.model)),
       listed
-        ? element("p", { id: "submitter" }, element("bdi", {}, listed.owner), `, ${date(listed.submitted_millis)}`)
+        ? element(
+            "p",
+            { id: "submitter" },
+            "By ",
+            element("bdi", {}, listed.owner),
+            `, ${date(listed.submitted_millis)}`,
+          )
         : "",
       element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
       result.error ? element("pre", { className: "violated" }, result.error) : "",

@@ -120,7 +120,7 @@ function troubleList(title, className, column) {
       rowHeading(revisionLink(job)),
       element("bdi", {}, job.owner),
       describe(job),
-      job.against?.modules.join(", "),
+      job.against?.modules.join(", ") || job.against?.edits[0],
     ]);
     redraw(box, jobs.length ? table(className, ["Revision", "Owner", column, "Edited"], rows) : "");
   }

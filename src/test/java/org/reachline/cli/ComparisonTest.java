@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Against;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.report.Json;
 import org.reachline.warning.Warning;
 
 /** A comparison with an old model calls nothing fixed or fine that it has not checked. */
@@ -188,6 +192,20 @@ final class ComparisonTest {
     @Test
     void aRevisionWithoutAVerdictLeavesAllUnchecked() throws IOException {
         assertThat(compare(BROKEN_IN_B, ENDLESS).unchecked()).containsExactly("B.stays");
+    }
+
+    @Test
+    void aComparisonThatAnEarlierReleaseStoredStillTellsWhatIsNew() {
+        String stored = """
+                {"modules": [], "edits": [], "new": ["no_standstill"], "known": ["deadlock in A"], "fixed": []}""";
+
+        Against against = Json.read(stored.getBytes(StandardCharsets.UTF_8), Against.class);
+
+        assertThat(against.unchecked()).isEmpty();
+        assertThat(against.isNew(new Finding(Counterexample.Kind.PROPERTY, "no_standstill", null, "B")))
+                .isTrue();
+        assertThat(against.isNew(new Finding(Counterexample.Kind.INVARIANT, "no_standstill", null, "B")))
+                .isFalse();
     }
 
     private Against compare(String old, String revised, String... options) throws IOException {

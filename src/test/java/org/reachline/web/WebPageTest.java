@@ -206,7 +206,7 @@ class WebPageTest {
         open("/#/jobs/night?finding=no_standstill");
         assertThat(find("#ending li:has(.cause)").getText()).startsWith("drive: ");
         assertThat(find("#finding").getText().strip()).isEqualTo("known: no_standstill in Night");
-        assertThat(find("#submitter").getText()).startsWith("Grace, 1970");
+        assertThat(find("#submitter").getText()).startsWith("By Grace, 1970");
         assertThat(find("#against").getText()).contains("stopped at a known finding");
     }
 

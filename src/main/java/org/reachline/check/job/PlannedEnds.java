@@ -41,10 +41,8 @@ import org.reachline.task.Witness;
 final class PlannedEnds {
     private static final long WORK = 400_000_000;
 
-    /** A state that a search holds costs this much work for each of its places, which limits its memory. */
-    private static final int WORK_OF_A_HELD_PLACE = 32;
-
-    private static final int PLACES_OF_OVERHEAD = 16;
+    /** A state that a search holds costs this much work for each byte, which limits its memory. */
+    private static final int WORK_OF_A_BYTE = 8;
 
     private final Model model;
     private final FindingRules rules;
@@ -188,7 +186,7 @@ final class PlannedEnds {
     }
 
     private void hold(State state) {
-        budget.spend((long) WORK_OF_A_HELD_PLACE * (PLACES_OF_OVERHEAD + state.marking().length));
+        budget.spend(WORK_OF_A_BYTE * State.heapBytes(state.marking().length));
     }
 
     private boolean isDetour(Switch change) {

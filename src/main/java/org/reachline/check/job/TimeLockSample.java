@@ -36,16 +36,11 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
     private static final int MOVES_OF_A_WALK = 2_000;
     private static final int MOST_EDGES_OF_A_STATE = 64;
 
-    /** A task is small if it has work for this many edges in each state. */
-    private static final int EDGES_OF_A_STATE = 4;
+    private static final long BYTES_OF_ALL_STATES = 32 << 20;
 
     static TimeLockSample of(Task task, BigInteger states) {
         Interpreter interpreter = new Interpreter(task.model());
-        long edgeWork = task.model().configurations().stream()
-                .mapToLong(SearchBudget::edgeWork)
-                .max()
-                .orElseThrow();
-        boolean small = states.compareTo(BigInteger.valueOf(WORK_OF_ALL_STATES / edgeWork / EDGES_OF_A_STATE)) <= 0;
+        boolean small = states.compareTo(BigInteger.valueOf(mostStates(task.model()))) <= 0;
         Map<Integer, Witness> found = new TreeMap<>();
         boolean exhaustive = searchNearestFirst(
                 task, interpreter, new SearchBudget(small ? WORK_OF_ALL_STATES : WORK_OF_NEAREST_STATES), found);
@@ -53,6 +48,14 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
             walk(task, interpreter, found);
         }
         return new TimeLockSample(List.copyOf(found.values()), exhaustive);
+    }
+
+    private static long mostStates(Model model) {
+        int places = model.configurations().stream()
+                .mapToInt(net -> net.places().size())
+                .max()
+                .orElseThrow();
+        return BYTES_OF_ALL_STATES / State.heapBytes(places);
     }
 
     /** Returns whether it has settled every configuration. */

@@ -1,0 +1,29 @@
+# Finding time locks
+
+**Problem.** A forgotten guard makes a loop that takes no time. No timer runs out after that, so the check passes. `no_time_lock` asks for a
+backward search, which the engines do not have. It must cost a night nothing, and never be said to hold unless that is proved.
+
+## The proof
+
+In a time lock, steps that start with a due transition go round a loop. The table counts the configurations in which such a loop is not ruled out,
+without using which transitions never fire.
+
+| Rule | Bases of three small nights, of 120 | Transfer lines, of 131 | FESTO plants, of 16 |
+|---|---|---|---|
+| No delay on any arc, and tokens and events come from the loop | 28 | 131 | 16 |
+| Also no open window | 28 | 131 | 16 |
+| Also cases for constant places and for state machines | 0 | 0 | 16 |
+
+Windows gained nothing: what remained were pairs such as `rise when p` and `drop when not p`. The proof takes 2 to 45 ms for a night's model, and up to 360 ms for 40
+configurations of a transfer line, in a new JVM. In the FESTO plants, the loops that remain run through a controller, its sensors and its plant at once. Cases within cases might settle them, and were not tried.
+
+## The search
+
+Where the proof fails, the interpreter goes through a small part in full. In a large one it looks near the start and then walks at random, since no step leaves a lock.
+
+Deciding one state by all that follows it failed beside 30 `anytime` buttons, whose 2^30 orders all lie inside the lock. So the search takes the cone of
+a due transition: all that may fire without a wait and can influence it. If the cone alone never lets time pass, the state is locked.
+
+If nothing is found in a large part, the property is left out and a warning says so. Ending without a verdict would have taken the counts from healthy plants.
+
+On 1,486 random models, 604 with a time lock, all five built-in properties equal those of an independent explorer.

@@ -12,6 +12,10 @@ public record Interval(long low, long high) {
         return low > high;
     }
 
+    public long size() {
+        return Math.max(0, high - low + 1);
+    }
+
     public boolean isAll() {
         return low == 0 && high == Sets.INFINITY;
     }

@@ -63,7 +63,19 @@ final class TimeElapse {
         int base = stack.top;
         int span = 0;
         int waiting = EMPTY;
+        long start = store.young.usedWords();
+        long patience = MemberElapse.LEAST_WORDS;
         for (long value = 0; waiting != EMPTY || entry != REST; ) {
+            if (store.young.usedWords() - start > patience) {
+                MemberElapse singly = new MemberElapse(store, stack, unions, set);
+                boolean due = singly.expectedWords() <= patience;
+                int moments = due ? singly.run(member -> sweep(member, rule)) : EMPTY;
+                if (moments != EMPTY) {
+                    stack.top = base;
+                    return moments;
+                }
+                patience = due ? Long.MAX_VALUE : singly.expectedWords();
+            }
             if (end(entry) <= value) {
                 entry = ++at < limit ? words[at] : REST;
                 continue;

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.reachline.clocks.Interval;
 import org.reachline.semantics.Net;
 import org.reachline.semantics.Waits;
@@ -68,24 +69,37 @@ final class FewStates {
     long edges(Effect effect, ClockEffects effects) {
         long edges = 0;
         for (int index = 0; index < members.size(); index++) {
-            Interval waits = waitsOf(members.get(index), effect, effects);
-            edges += Math.max(0, waits.high() - waits.low() + 1);
+            edges += waitsOf(members.get(index), effect, effects).size();
         }
         return edges;
     }
 
-    /** Returns where those edges lead, in a time that grows with their number. There is at least one. */
-    int image(Effect effect, ClockEffects effects, SingleStates singles) {
+    /**
+     * Returns where those edges lead, or {@link SmallSets#DECLINED} if it cannot afford the values of so many clocks. There
+     * is at least one edge.
+     */
+    int image(Effect effect, ClockEffects effects, SingleStates singles, LongPredicate affordable) {
+        ClockEffects.Targets targets = effects.targetsOf(shape, effect);
+        List<Interval> distinct = new ArrayList<>();
+        long successors = 0;
+        for (Member member : members) {
+            Interval waits = waitsOf(member, effect, effects);
+            distinct.add(waits.meet(new Interval(0, Math.max(waits.low(), untilStopped(member, targets)))));
+            successors += distinct.getLast().size();
+        }
+        if (!affordable.test(successors * targets.stops().length + successors)) {
+            return SmallSets.DECLINED;
+        }
         IntArrayList sources = new IntArrayList();
         LongArrayList delays = new LongArrayList();
         for (int index = 0; index < members.size(); index++) {
-            Interval waits = waitsOf(members.get(index), effect, effects);
-            for (long wait = waits.low(); wait <= waits.high(); wait++) {
+            for (long wait = distinct.get(index).low();
+                    wait <= distinct.get(index).high();
+                    wait++) {
                 sources.add(index);
                 delays.add(wait);
             }
         }
-        ClockEffects.Targets targets = effects.targetsOf(shape, effect);
         return singles.setOf(
                 targets.stops(),
                 (edge, clock) -> targets.places()[clock] == Action.RESET

@@ -20,7 +20,7 @@ final class Images {
     private final LabelledSets labelled;
     private final ClockSets sets;
     private final ClockEffects actions;
-    private final ManyClocks manyClocks;
+    private final SmallSets smallSets;
     private final ShapeMemo images;
     private final ShapeMemo counts;
     private final MemoPolicy policy;
@@ -30,7 +30,7 @@ final class Images {
     Images(LabelledSets labelled) {
         this.labelled = labelled;
         actions = labelled.actions;
-        manyClocks = labelled.manyClocks;
+        smallSets = labelled.smallSets;
         sets = labelled.diagrams();
         images = labelled.images;
         counts = labelled.counts;
@@ -109,7 +109,7 @@ final class Images {
         }
         long stuck = recall(images, set, shape, STUCK);
         if (stuck == UNKNOWN) {
-            FewStates few = manyClocks.statesOf(set, shape);
+            FewStates few = smallSets.statesOf(set, shape);
             stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets.unlabel(set));
             remember(images, set, shape, STUCK, stuck);
         }
@@ -121,7 +121,7 @@ final class Images {
         if (!shape.mayRest || set == EMPTY || !shape.hasAnytime) {
             return countStuck(set, shape);
         }
-        FewStates few = manyClocks.statesOf(set, shape);
+        FewStates few = smallSets.statesOf(set, shape);
         return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets.unlabel(set));
     }
 
@@ -150,8 +150,8 @@ final class Images {
         if (isIdentity(from.shapes[source], effect)) {
             return set;
         }
-        int ofFew = manyClocks.image(set, from.shapes[source], effect);
-        if (ofFew != ManyClocks.DECLINED) {
+        int ofFew = smallSets.image(set, from.shapes[source], effect);
+        if (ofFew != SmallSets.DECLINED) {
             return ofFew;
         }
         Action action = actions.action(sets.labelOf(set), from.shapes[source], effect);
@@ -174,8 +174,8 @@ final class Images {
         Shape shape = from.shapes[source];
         long edges = recall(counts, set, shape, effect | NUMBER);
         if (edges == UNKNOWN) {
-            edges = isIdentity(shape, effect) ? sets.size(set) : manyClocks.edges(set, shape, effect);
-            if (edges == ManyClocks.DECLINED) {
+            edges = isIdentity(shape, effect) ? sets.size(set) : smallSets.edges(set, shape, effect);
+            if (edges == SmallSets.DECLINED) {
                 edges = actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
             }
             remember(counts, set, shape, effect | NUMBER, edges);

@@ -20,7 +20,7 @@ public final class LabelledSets {
     private static final long PAIR_BYTES_PER_ROOT = 4;
 
     final ClockEffects actions;
-    final ManyClocks manyClocks;
+    final SmallSets smallSets;
     final ShapeMemo images;
     final ShapeMemo counts;
     final MemoPolicy policy = new MemoPolicy();
@@ -41,7 +41,7 @@ public final class LabelledSets {
         sets = new ClockSets(memory);
         layouts = new Layouts(sets, memory);
         actions = new ClockEffects(sets, layouts, codec, effects, memory);
-        manyClocks = new ManyClocks(this, effects, actions, codec.nets());
+        smallSets = new SmallSets(this, effects, actions, codec.nets(), memory);
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);
         pairs = new PairMemo(memory);
@@ -194,7 +194,7 @@ public final class LabelledSets {
         });
         images.afterCollection();
         counts.afterCollection();
-        manyClocks.forgetSets();
+        smallSets.forgetSets();
     }
 
     /** Returns the set in which all of some clocks are 0. */

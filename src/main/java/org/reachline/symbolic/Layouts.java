@@ -116,7 +116,8 @@ public final class Layouts {
         for (int level = 1; level <= to.levelCount(); level++) {
             if (sources[level] != ZERO) {
                 Level wanted = new Level(sources[level], to.levelStops[level]);
-                int index = 0;
+                int original = wanted.source() - 1 + passes.size();
+                int index = original >= placed ? original : 0;
                 while (levels.get(index).source() != wanted.source()) {
                     index++;
                 }

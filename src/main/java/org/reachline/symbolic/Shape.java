@@ -29,6 +29,9 @@ final class Shape {
 
     final boolean hasAnytime;
 
+    /** The most units of time for which a starter may be feasible while several clocks run. */
+    final long widestWindow;
+
     /** The marked places that are timed in this or another configuration, ascending. */
     private final int[] marked;
 
@@ -53,6 +56,23 @@ final class Shape {
         }
         mayRest = allMayPass;
         hasAnytime = anyAnytime;
+        widestWindow = instant || clocks.length < 2 ? 0 : findWidestWindow(net);
+    }
+
+    private long findWidestWindow(Net net) {
+        long longestStop = 0;
+        for (int place : clocks) {
+            longestStop = Math.max(longestStop, net.stop(place));
+        }
+        long widest = 0;
+        for (int starter : starters) {
+            long width = net.anytime(starter) || net.lingers(starter) ? longestStop : 0;
+            for (Take take : net.timedTakes(starter)) {
+                width = take.hasDeadline() ? Math.min(width, take.latest() - take.earliest()) : width;
+            }
+            widest = Math.max(widest, width);
+        }
+        return widest;
     }
 
     /** The place is timed here, or is kept as a timed one. */

@@ -10,11 +10,13 @@ import static org.reachline.clocks.Sets.INFINITY;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.store.NumberReader;
@@ -198,6 +200,30 @@ class ClockSetsTest {
         plain.assertMembers(plain.sets.restrict(moments, due), Set.of(List.of(end - 5, end), List.of(end, end)));
         assertThat(plain.sets.count(start, plain.sets.momentQuery(-1, List.of(due), due), Interval.ALL))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void scatteredMembersWaitForLongTimersInLinearWork() {
+        PlainSets plain = new PlainSets(0);
+        long end = 1_000_000;
+        long[][] members = new long[3000][];
+        Arrays.setAll(members, _ -> plain.random.longs(3, 0, end).toArray());
+        List<Box> due = IntStream.range(0, 3)
+                .mapToObj(level -> Box.all(3).meet(level, Interval.from(end)))
+                .toList();
+        int start = plain.sets.members().setOf((member, level) -> members[member][level], members.length, 3);
+        int moments = plain.sets.moments(start, plain.sets.waitRule(new long[] {end, end, end}, due, due));
+
+        assertThat(plain.sets.work()).isLessThan(500L * members.length);
+        for (long[] member : members) {
+            long wait = end - LongStream.of(member).max().orElseThrow();
+            long[] last = LongStream.of(member).map(value -> value + wait).toArray();
+            assertThat(plain.sets.members().contains(moments, last)).isTrue();
+        }
+        assertThat(due.stream()
+                        .mapToLong(box -> plain.sets.size(plain.sets.restrict(moments, box)))
+                        .sum())
+                .isEqualTo(members.length);
     }
 
     @Test

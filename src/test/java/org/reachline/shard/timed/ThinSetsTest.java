@@ -85,6 +85,31 @@ class ThinSetsTest {
                           transition both : x[0, 0] + y[1, inf] -> }""")).isEqualTo(new Answer(6, 7, List.of()));
     }
 
+    /** The fault may strike at each unit of a day, and always leads to the same state. */
+    @Test
+    void aFaultThatEndsTwoLongTimersCostsNoMemoryForItsMoments() {
+        assertThat(answer("""
+                module M { place a = 1, w = 1, b, idle
+                  transition late : w[1, inf] -> b
+                  transition ta : a[86400000, inf] -> a
+                  transition tb : b[86400000, inf] -> b
+                  anytime transition abort : a + b -> idle
+                  transition again : idle[1, inf] -> a + w }
+                configuration C { instance m : M }""")).isEqualTo(new Answer(4, 86_400_001 + 3 + 2, List.of()));
+    }
+
+    @Test
+    void longTimersThatAreChosenAgainAndAgainScatterTheirStates() {
+        assertThat(answer("""
+                module T(n, m) { input condition open place idle = 1, p, q
+                  transition a : idle -> p when open  transition b : idle -> q when open
+                  transition t : p[n, inf] -> idle  transition u : q[m, inf] -> idle }
+                module Shift { output condition runs = run place run = 1 transition end : run[2000000, inf] -> }
+                configuration C { instance shift : Shift
+                  instance a : T(100003, 130027) instance b : T(70019, 91121) instance c : T(150021, 171233)
+                  connect shift.runs -> a.open, b.open, c.open }""")).isEqualTo(new Answer(1_138_397, 1_493_006, List.of(Goal.Kind.DEADLOCK)));
+    }
+
     @Test
     void anAlarmThatMustBeAcknowledgedAtOnceIsNoStandstill() {
         assertThat(answer(ALARM)).isEqualTo(new Answer(600_003, 900_003, List.of()));

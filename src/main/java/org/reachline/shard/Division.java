@@ -5,5 +5,10 @@ package org.reachline.shard;
  *
  * @param function as in {@link ShardMap}
  * @param shares each shard's part of that work; they add up to 1
+ * @param groupSize so many shards in a row, a power of 2, work better with one owner than apart
  */
-public record Division(byte[] function, double[] shares) {}
+public record Division(byte[] function, double[] shares, int groupSize) {
+    public Division(byte[] function, double[] shares) {
+        this(function, shares, 1);
+    }
+}

@@ -6,4 +6,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record RoundWork(long first, long repeated) {
     public static final RoundWork NONE = new RoundWork(0, 0);
+
+    public RoundWork max(RoundWork other) {
+        return new RoundWork(Math.max(first, other.first), Math.max(repeated, other.repeated));
+    }
 }

@@ -47,7 +47,7 @@ public interface Shards extends AutoCloseable {
     boolean expand();
 
     /**
-     * Until the next {@link #assign}, expands only what is pending or is absorbed, and its successors in the same shard. Markings that were
+     * Until the next {@link #assign}, expands only what is pending or is absorbed, and its successors in the same group of shards. Markings that were
      * never expanded wait for a round that admits them.
      */
     default void beginRound(boolean admit) {}
@@ -111,7 +111,7 @@ public interface Shards extends AutoCloseable {
     /** Returns how many markings have pending states. */
     long pendingMarkings();
 
-    /** Guesses the work of expanding those, where the least that a marking can take is 1. */
+    /** Guesses how much work can be done at once, in the unit of {@link StateSpace#usefulOwners}. */
     default long pendingWork() {
         return pendingMarkings();
     }

@@ -28,7 +28,17 @@ final class Balancer {
 
     private static final double GROWTH_AT_ONCE = 1.5;
     private static final double BALANCED_UTILISATION = 0.8;
-    private static final double LEAST_GAIN = 1.35;
+    private final double LEAST_GAIN = org.reachline.shard.Tune.get("gain", 1.15);
+
+    /**
+     * A move costs more the more has been stored, and the new owners must compute their tables again. So one that adds no
+     * owner waits until this part of the search's time has passed since the last.
+     */
+    private final double LEAST_PART_UNMOVED = org.reachline.shard.Tune.get("part", 0.4);
+
+    /** Owners are kept or added so that each fills at most this part of its machine's memory. */
+    private static final double MOST_PART_OF_MEMORY = 0.4;
+
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
@@ -37,7 +47,10 @@ final class Balancer {
     private static final double FASTEST = 1.5;
 
     private final Session session;
+    private final long startNanos;
     private Order.Assign current;
+    private long memoryBytes;
+    private long wideNanos;
     private double peakPending;
     private long peakNanos;
     private long surveyedNanos;
@@ -50,28 +63,36 @@ final class Balancer {
         peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
         surveyedNanos = peakNanos;
+        startNanos = peakNanos;
+        wideNanos = peakNanos;
     }
 
     Order.Assign current() {
         return current;
     }
 
-    void observe(long pendingWork) {
+    void observe(long pendingWork, long heldBytes) {
         long now = session.nanoTime();
         peakPending =
                 Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
+        memoryBytes = heldBytes;
+        int useful = usefulOwners();
+        if (useful > 1 && useful * (long) EXCESS_TO_SHRINK > current.owners().size()) {
+            wideNanos = now;
+        }
     }
 
     int usefulOwners() {
-        return session.space().usefulOwners((long) peakPending);
+        double bytesPerOwner = MOST_PART_OF_MEMORY * session.environment().memory().limitBytes();
+        return Math.max(session.space().usefulOwners((long) peakPending), (int) Math.ceil(memoryBytes / bytesPerOwner));
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
     List<Seat> choose(List<Seat> available, boolean all) {
         int present = current.owners().size();
         int useful = usefulOwners();
-        boolean narrow = useful * (long) EXCESS_TO_SHRINK <= present || useful == 1;
+        boolean narrow = isLong(session.nanoTime() - wideNanos);
         int count = all && useful > 1 ? available.size() : narrow && waited() ? useful : Math.max(present, useful);
         return available.subList(0, Math.min(count, available.size()));
     }
@@ -86,7 +107,7 @@ final class Balancer {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
         double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
-        return owners.size() > 1 && waited() && utilisation < BALANCED_UTILISATION;
+        return owners.size() > 1 && waited() && isLong(sinceSurveyNanos()) && utilisation < BALANCED_UTILISATION;
     }
 
     /** Returns how many edges each owner should sample. */
@@ -113,11 +134,11 @@ final class Balancer {
             present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
         }
         double[] speeds = speeds(owners, surveys);
-        short[] dealt = ShardDealer.deal(division.shares(), speeds, present);
+        short[] dealt = ShardDealer.deal(division, speeds, present);
         boolean aboutAsGood = sameShards
                 && owners.equals(current.owners())
                 && ShardDealer.makespan(division.shares(), speeds, present)
-                        < LEAST_GAIN * ShardDealer.makespan(division.shares(), speeds, dealt);
+                        < org.reachline.shard.Tune.get("gain@" + owners.size(), LEAST_GAIN) * ShardDealer.makespan(division.shares(), speeds, dealt);
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(new Order.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));
@@ -125,7 +146,7 @@ final class Balancer {
 
     /** The workers have an assignment, for which they have held for some time. */
     void adopt(Order.Assign assignment, long heldNanos, long busyNanos) {
-        LOG.debug(
+        LOG.info(
                 "epoch {}: {} owners, after a pause of {} ms",
                 assignment.epoch(),
                 assignment.owners().size(),
@@ -140,6 +161,10 @@ final class Balancer {
     boolean waited() {
         return sinceSurveyNanos()
                 >= Math.max(session.environment().limits().surveyNanos(), SEARCHING_PER_PAUSE * pauseNanos);
+    }
+
+    private boolean isLong(long nanos) {
+        return nanos > LEAST_PART_UNMOVED * (session.nanoTime() - startNanos);
     }
 
     private boolean paidForPause() {

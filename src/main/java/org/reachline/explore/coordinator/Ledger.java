@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
+import org.reachline.explore.message.TimeAccount;
 import org.reachline.graph.Tally;
 import org.reachline.model.Model;
 import org.reachline.shard.MarkingList;
@@ -25,6 +26,7 @@ final class Ledger {
     private final List<List<MarkingList>> markingLists = new ArrayList<>();
     private Manifest base = Manifest.empty(new byte[0]);
     private Status latest = Status.NONE;
+    private TimeAccount time = TimeAccount.NONE;
     private long leastStates;
     private long sentBytes;
     private long receivedBytes;
@@ -49,7 +51,8 @@ final class Ledger {
     void record(Status status) {
         sentBytes += status.sentBytes();
         receivedBytes += status.receivedBytes();
-        busyNanos += status.busyNanos();
+        busyNanos += status.time().busyNanos();
+        time = time.plus(status.time());
         networkBytes += status.networkBytes();
         status.notesOf(Note.Sighted.class).forEach(note -> add(note.sighting()));
         status.notesOf(Note.Counted.class).forEach(note -> tallies.add(note.tallies()));
@@ -80,6 +83,11 @@ final class Ledger {
     /** Workers count at different times, so this alone does not prove that nothing is in flight. */
     boolean seemsSettled() {
         return latest.unsettled() == 0 && sentBytes == receivedBytes;
+    }
+
+    /** Returns where the owners' time went in this attempt. */
+    TimeAccount time() {
+        return time;
     }
 
     long busyNanos() {

@@ -1,41 +1,61 @@
 package org.reachline.explore.coordinator;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
+import org.reachline.shard.Tune;
 
 /** Deals shards out to owners by their speeds, and leaves each with its present owner if that has room. */
 final class ShardDealer {
     /** Stands for a shard's owner if it must move anyway. */
     static final short NOBODY = -1;
 
-    private static final double SLACK = 1.1;
+    private static final double SLACK = 1.03;
+
+    /** A group of shards is halved until an owner has at least about so many pieces, whose peaks then even out. */
+    private static final int PIECES_PER_OWNER = 8;
+
+    /** Some shards in a row, which are dealt together. */
+    private record Piece(int first, int count, double share) {}
 
     private ShardDealer() {}
 
     /**
-     * The shards that have shown no work are dealt out apart from the others, since the work will move on to them.
+     * The pieces that have shown no work are dealt out apart from the others, since the work will move on to them.
      *
-     * @param shares each shard's part of the work
      * @param speeds each owner's part of the group's speed
      * @param present each shard's present owner, or {@link #NOBODY}
      */
-    static short[] deal(double[] shares, double[] speeds, short[] present) {
-        double least = Arrays.stream(shares).min().orElseThrow();
-        IntArrayList quiet = new IntArrayList();
-        IntArrayList busy = new IntArrayList();
-        for (int shard = 0; shard < ShardMap.SHARDS; shard++) {
-            (shares[shard] > least ? busy : quiet).add(shard);
+    static short[] deal(Division division, double[] speeds, short[] present) {
+        if (Tune.get("columns@" + speeds.length, 0) > 0) {
+            double[] columns = new double[32];
+            for (int shard = 0; shard < present.length; shard++) columns[shard % 32] += division.shares()[shard];
+            List<Piece> pieces = new ArrayList<>();
+            for (int c = 0; c < 32; c++) pieces.add(new Piece(c, 1, columns[c]));
+            pieces.sort(Comparator.comparingDouble(Piece::share).reversed());
+            short[] dealt = present.clone();
+            for (int shard = 32; shard < 64; shard++) if (dealt[shard] != dealt[shard - 32]) Arrays.fill(dealt, NOBODY);
+            deal(pieces, speeds, dealt);
+            for (int shard = 32; shard < present.length; shard++) dealt[shard] = dealt[shard % 32];
+            return dealt;
         }
-        busy.sort((one, other) -> Double.compare(shares[other], shares[one]));
-        double[] equal = new double[ShardMap.SHARDS];
-        Arrays.fill(equal, 1);
+        double least = Arrays.stream(division.shares()).min().orElseThrow();
+        List<Piece> quiet = new ArrayList<>();
+        List<Piece> busy = new ArrayList<>();
+        double largest = 1.0 / (Tune.get("pieces@" + speeds.length, PIECES_PER_OWNER) * speeds.length);
+        for (int first = 0; first < ShardMap.SHARDS; first += division.groupSize()) {
+            double most = Arrays.stream(division.shares(), first, first + division.groupSize()).max().orElseThrow();
+            divide(division.shares(), first, division.groupSize(), largest, most > least ? busy : quiet);
+        }
+        busy.sort(Comparator.comparingDouble(Piece::share).reversed());
         short[] owners = present.clone();
-        deal(quiet, equal, speeds, owners);
-        deal(busy, shares, speeds, owners);
+        deal(quiet, speeds, owners);
+        deal(busy, speeds, owners);
         return owners;
     }
 
@@ -51,28 +71,44 @@ final class ShardDealer {
                 .orElseThrow();
     }
 
-    private static void deal(IntArrayList shards, double[] shares, double[] speeds, short[] owners) {
-        double total = shards.intStream().mapToDouble(shard -> shares[shard]).sum();
+    private static void divide(double[] shares, int first, int count, double largest, List<Piece> pieces) {
+        double share = 0;
+        for (int shard = first; shard < first + count; shard++) {
+            share += shares[shard];
+        }
+        if (share <= largest || count == 1) {
+            pieces.add(new Piece(first, count, share));
+        } else {
+            divide(shares, first, count / 2, largest, pieces);
+            divide(shares, first + count / 2, count / 2, largest, pieces);
+        }
+    }
+
+    private static void deal(List<Piece> pieces, double[] speeds, short[] owners) {
+        double total = pieces.stream().mapToDouble(Piece::share).sum();
         double[] loads = new double[speeds.length];
-        IntArrayList moving = new IntArrayList();
-        for (int shard : shards) {
-            int owner = owners[shard];
-            if (owner != NOBODY
-                    && (loads[owner] == 0 || loads[owner] + shares[shard] <= SLACK * total * speeds[owner])) {
-                loads[owner] += shares[shard];
+        List<Piece> moving = new ArrayList<>();
+        for (Piece piece : pieces) {
+            int owner = owners[piece.first()];
+            if (owner != NOBODY && (loads[owner] == 0 || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
+                give(piece, owner, loads, owners);
             } else {
-                moving.add(shard);
+                moving.add(piece);
             }
         }
         PriorityQueue<Integer> leastLoaded =
                 new PriorityQueue<>(Comparator.<Integer>comparingDouble(owner -> loads[owner] / speeds[owner])
                         .thenComparingDouble(owner -> -speeds[owner]));
         IntStream.range(0, speeds.length).forEach(leastLoaded::add);
-        for (int shard : moving) {
+        for (Piece piece : moving) {
             int owner = leastLoaded.remove();
-            owners[shard] = (short) owner;
-            loads[owner] += shares[shard];
+            give(piece, owner, loads, owners);
             leastLoaded.add(owner);
         }
+    }
+
+    private static void give(Piece piece, int owner, double[] loads, short[] owners) {
+        loads[owner] += piece.share();
+        Arrays.fill(owners, piece.first(), piece.first() + piece.count(), (short) owner);
     }
 }

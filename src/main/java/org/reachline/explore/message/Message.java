@@ -16,8 +16,8 @@ public sealed interface Message {
     /** The answer to a wave. */
     record Report(int wave, Status status) implements Message {}
 
-    /** Batches that share their next hop. With {@code roundEnd}, they are the last of that round. */
-    record Bundle(int epoch, List<Batch> batches, @Nullable RoundEnd roundEnd) implements Message {}
+    /** Batches that share their next hop. With {@code stageEnd}, they are the last that take it in a round. */
+    record Bundle(int epoch, List<Batch> batches, @Nullable StageEnd stageEnd) implements Message {}
 
     /**
      * Ends the attempt.

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param receivedBytes the size of those that they have taken in since then
  * @param unsettled how many of them have states to send, or files to read or write
  * @param states the visited states of each configuration; empty if none of them has tables
- * @param busyNanos for how long they worked since then
+ * @param time how they spent the time since then
  * @param networkBytes what they put on the network since then
  */
 public record Status(
@@ -22,10 +22,10 @@ public record Status(
         long pendingWork,
         long[] states,
         long memoryBytes,
-        long busyNanos,
+        TimeAccount time,
         long networkBytes,
         List<Note> notes) {
-    public static final Status NONE = new Status(0, 0, 0, 0, 0, new long[0], 0, 0, 0, List.of());
+    public static final Status NONE = new Status(0, 0, 0, 0, 0, new long[0], 0, TimeAccount.NONE, 0, List.of());
 
     public Status plus(Status other) {
         long[] allStates = Arrays.copyOf(states, Math.max(states.length, other.states.length));
@@ -40,7 +40,7 @@ public record Status(
                 pendingWork + other.pendingWork,
                 allStates,
                 memoryBytes + other.memoryBytes,
-                busyNanos + other.busyNanos,
+                time.plus(other.time),
                 networkBytes + other.networkBytes,
                 other.notes.isEmpty()
                         ? notes

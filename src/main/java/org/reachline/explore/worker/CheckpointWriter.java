@@ -46,7 +46,7 @@ final class CheckpointWriter {
             return false;
         }
         if (batches.hasNext()) {
-            snapshot.write(Compression.compressed(0, batches.next()));
+            snapshot.write(Compression.compressed(batches.next()));
             return true;
         }
         if (!snapshot.writing() && !log.writing()) {

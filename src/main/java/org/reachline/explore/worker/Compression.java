@@ -6,18 +6,20 @@ import org.reachline.explore.message.Batch;
 /** Compresses batches for the network and for files. */
 final class Compression {
     private static final int LEVEL = 1;
-    private static final int LEAST_BYTES = 1024;
+
+    /** A message that is smaller than this costs no more than an empty one. */
+    private static final int LEAST_BYTES = 16 << 10;
 
     private Compression() {}
 
-    static Batch plain(int owner, byte[] states) {
-        return new Batch(owner, 0, states);
+    static Batch plain(byte[] states) {
+        return new Batch(0, states);
     }
 
-    static Batch compressed(int owner, byte[] states) {
+    static Batch compressed(byte[] states) {
         return states.length < LEAST_BYTES
-                ? plain(owner, states)
-                : new Batch(owner, states.length, Zstd.compress(states, LEVEL));
+                ? plain(states)
+                : new Batch(states.length, Zstd.compress(states, LEVEL));
     }
 
     static byte[] statesOf(Batch batch) {

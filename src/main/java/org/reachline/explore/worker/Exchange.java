@@ -1,30 +1,30 @@
 package org.reachline.explore.worker;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Message;
-import org.reachline.explore.message.RoundEnd;
+import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.StageEnd;
 import org.reachline.shard.Shards;
+import org.reachline.shard.Tune;
 
 /**
  * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that
  * worker's thread.
  *
- * <p>A message between machines costs far more than its bytes. So batches leave in bursts, which are further apart the
- * more links the last one used, and a large group routes them over a grid, so that a worker has about 2√N links.
+ * <p>A message between machines costs far more than its bytes. So batches take a few {@link Hops}, and those that share
+ * the next one leave together: in a stage of {@link Rounds}, or else in bursts, which are further apart the more links the
+ * last one used.
  */
-final class Exchange {
+final class Exchange implements Shards.Outlet {
     private static final long NANOS_PER_THREAD = 50_000;
     private static final long NANOS_PER_PROCESS = 400_000;
     private static final long NANOS_PER_MACHINE = 700_000;
@@ -34,13 +34,20 @@ final class Exchange {
 
     private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
+    /** Each link costs a message in every round, and each stage a wait. See {@code journal/spreading-sets.md}. */
+    private static final int LARGEST_RADIX_IN_ROUNDS = 6;
+
+    int starved;
+    final Hops hops;
     private final Session session;
+    private final Shards shards;
     private final int epoch;
     private final List<Seat> owners;
     private final int self;
-    private final int gridColumns;
+    private final boolean inRounds;
     private final BiConsumer<Seat, Message> network;
-    private final Deque<Arrival> arrived = new ArrayDeque<>();
+    private final Inbox inbox;
+    private final int[] nextSequence;
     private final Map<Integer, List<Batch>> byNextHop = new TreeMap<>();
     private long sentBytes;
     private long receivedBytes;
@@ -48,19 +55,28 @@ final class Exchange {
     private long lastBurstNanos;
     private long burstCostNanos;
 
-    /** A batch, and the round at whose end it was sent, or 0. */
-    private record Arrival(Batch batch, int round) {}
-
-    /** {@code self} is this worker's index among the owners, or -1. */
-    Exchange(Session session, int epoch, List<Seat> owners, int self, BiConsumer<Seat, Message> network) {
+    /** {@code self} is this worker's index among the owners, or {@link Batch#NO_OWNER}. */
+    Exchange(
+            Session session,
+            Shards shards,
+            Order.Assign assignment,
+            int self,
+            boolean inRounds,
+            BiConsumer<Seat, Message> network) {
         this.session = session;
-        this.epoch = epoch;
-        this.owners = owners;
+        this.shards = shards;
         this.self = self;
+        this.inRounds = inRounds;
         this.network = network;
-        boolean direct = owners.size() <= session.environment().limits().mostDirectOwners()
-                || owners.stream().allMatch(session::isLocal);
-        gridColumns = direct ? owners.size() : (int) Math.ceil(Math.sqrt(owners.size()));
+        epoch = assignment.epoch();
+        owners = assignment.owners();
+        int radix = Math.min(
+                session.environment().limits().mostDirectOwners(),
+                inRounds ? (int) Tune.get("radix@" + owners.size(), LARGEST_RADIX_IN_ROUNDS) : Integer.MAX_VALUE);
+        boolean direct = self == Batch.NO_OWNER || owners.stream().allMatch(session::isLocal);
+        hops = new Hops(owners.size(), self, direct ? owners.size() : radix);
+        inbox = new Inbox(owners.size());
+        nextSequence = new int[owners.size()];
         creditBytes = session.environment().limits().creditBytes();
         lastBurstNanos = session.nanoTime();
     }
@@ -90,39 +106,39 @@ final class Exchange {
         creditBytes = bytes;
     }
 
-    boolean hasCredit() {
-        return creditBytes > 0;
-    }
-
-    void accept(Message.Bundle bundle) {
-        for (Batch batch : bundle.batches()) {
+    void accept(List<Batch> batches) {
+        for (Batch batch : batches) {
             if (batch.owner() == self) {
-                arrived.add(new Arrival(
-                        batch, bundle.roundEnd() == null ? 0 : bundle.roundEnd().round()));
+                inbox.add(batch);
             } else {
                 route(batch);
             }
         }
     }
 
-    /** Gives the shards one waiting batch that was sent in a round or before it, and returns false if there is none. */
-    boolean deliver(Shards shards, int lastRound) {
-        for (Iterator<Arrival> arrivals = arrived.iterator(); arrivals.hasNext(); ) {
-            Arrival arrival = arrivals.next();
-            if (arrival.round() <= lastRound) {
-                arrivals.remove();
-                Batch batch = arrival.batch();
-                shards.absorb(Compression.statesOf(batch));
-                receivedBytes += batch.content().length;
-                return true;
-            }
+    /** Gives the shards one waiting batch, and returns false if there is none. */
+    boolean deliver() {
+        Batch batch = inbox.poll();
+        if (batch != null) {
+            shards.absorb(Compression.statesOf(batch));
+            receivedBytes += batch.content().length;
         }
-        return false;
+        return batch != null;
+    }
+
+    /** Turns some outgoing states into batches, and returns false if there are none or the credit is spent. */
+    boolean pack() {
+        if (creditBytes <= 0 && shards.hasOutgoing()) starved++;
+        boolean possible = creditBytes > 0 && shards.hasOutgoing();
+        if (possible) {
+            shards.drain(this);
+        }
+        return possible;
     }
 
     /** Sends a burst if one is due, and returns the nanoseconds until the next is. */
-    long sendIfDue(Shards shards, boolean busy, boolean urgent) {
-        boolean own = hasCredit() && shards.hasOutgoing();
+    long sendIfDue(boolean busy, boolean urgent) {
+        boolean own = creditBytes > 0 && shards.hasOutgoing();
         if (!own && byNextHop.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -130,64 +146,43 @@ final class Exchange {
         if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
             return waitNanos;
         }
-        sendBurst(shards, null);
+        pack();
+        burstCostNanos = 0;
+        byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches, null));
+        byNextHop.clear();
+        lastBurstNanos = session.nanoTime();
         return 0;
     }
 
-    /** Returns the owners that this one sends to directly, and hears from. */
-    int[] neighbours() {
-        return IntStream.range(0, self < 0 ? 0 : owners.size())
-                .filter(other -> other != self
-                        && (other / gridColumns == self / gridColumns || other % gridColumns == self % gridColumns))
-                .toArray();
-    }
-
-    /** Sends what there is credit for, and tells every neighbour that a round has ended. */
-    void endRound(Shards shards, RoundEnd end) {
-        for (int neighbour : neighbours()) {
-            byNextHop.computeIfAbsent(neighbour, _ -> new ArrayList<>());
+    /** Sends what waits for some hops, and tells each of them that a stage has ended. */
+    void endStage(int[] targets, StageEnd end) {
+        for (int hop : targets) {
+            send(owners.get(hop), Objects.requireNonNullElse(byNextHop.remove(hop), List.of()), end);
         }
-        sendBurst(shards, end);
     }
 
-    private void sendBurst(Shards shards, @Nullable RoundEnd end) {
-        if (hasCredit()) {
-            shards.drain(this::originate);
-        }
-        burstCostNanos = 0;
-        byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches, end));
-        byNextHop.clear();
-        lastBurstNanos = session.nanoTime();
-    }
-
-    private void originate(int owner, byte[] states) {
-        Batch batch = session.sharesMachine(owners.get(owner))
-                ? Compression.plain(owner, states)
-                : Compression.compressed(owner, states);
+    @Override
+    public void send(int owner, byte[] states) {
+        Batch batch = (session.sharesMachine(owners.get(owner)) ? Compression.plain(states) : Compression.compressed(states))
+                .addressed(owner, self, nextSequence[owner]++);
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
         route(batch);
     }
 
+    /** Owners that work in rounds keep their tables. Those of spilled ones come and go. */
+    @Override
+    public boolean keepsOrder() {
+        return inRounds;
+    }
+
     private void route(Batch batch) {
         byNextHop
-                .computeIfAbsent(nextHop(batch.owner()), _ -> new ArrayList<>())
+                .computeIfAbsent(self == Batch.NO_OWNER ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
                 .add(batch);
     }
 
-    /** Goes along the row, then along the column. A small group is a single row. */
-    private int nextHop(int to) {
-        if (self < 0) {
-            return to;
-        }
-        int corner = self - self % gridColumns + to % gridColumns;
-        if (corner >= owners.size()) {
-            return to - to % gridColumns + self % gridColumns;
-        }
-        return corner == self ? to : corner;
-    }
-
-    private void send(Seat hop, List<Batch> batches, @Nullable RoundEnd roundEnd) {
+    private void send(Seat hop, List<Batch> batches, @Nullable StageEnd stageEnd) {
         burstCostNanos += session.isLocal(hop)
                 ? NANOS_PER_THREAD
                 : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
@@ -201,6 +196,6 @@ final class Exchange {
                 bytes = 0;
             }
         }
-        network.accept(hop, new Message.Bundle(epoch, batches.subList(from, batches.size()), roundEnd));
+        network.accept(hop, new Message.Bundle(epoch, batches.subList(from, batches.size()), stageEnd));
     }
 }

@@ -15,6 +15,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.explore.worker.Timekeeper.Activity;
 import org.reachline.graph.OutgrownException;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
@@ -33,17 +34,17 @@ final class Owner implements AutoCloseable {
     /** Bundles of an epoch that this worker has not yet been told of. */
     private final List<Message.Bundle> early = new ArrayList<>();
 
-    private Rounds rounds;
+    private final Trace trace = new Trace();
+    private final Timekeeper time;
+    private @Nullable Rounds rounds;
     private @Nullable Exchange exchange;
     private @Nullable CheckpointReader reader;
     private @Nullable CheckpointWriter writer;
     private Order.Phase phase = Order.Phase.HOLD;
     private boolean owning;
-    private boolean keepsInStep;
     private boolean counted;
     private boolean outgrown;
-    private long unreportedNanos;
-    private long unsurveyedNanos;
+    private Activity activity = Activity.WAITING;
 
     Owner(Session session, Actor worker, Seat seat, Order.Join join, BiConsumer<Seat, Message> network) {
         this.session = session;
@@ -52,7 +53,7 @@ final class Owner implements AutoCloseable {
         this.network = network;
         shards = Tables.open(session, seat, join);
         needsRounds = session.space().needsRounds() && join.spill() == null;
-        rounds = new Rounds(shards, -1, new int[0], session.nanoTime());
+        time = new Timekeeper(session.nanoTime());
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
@@ -74,10 +75,8 @@ final class Owner implements AutoCloseable {
                 phase = poll.phase();
                 exchange.grant(poll.creditBytes());
             }
-            case Order.Survey survey -> {
-                notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), unsurveyedNanos));
-                unsurveyedNanos = 0;
-            }
+            case Order.Survey survey ->
+                notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
             case Order.ListMarkings list -> shards.listWhileCounting(list.mostBytes());
             case Order.Save save -> save(save, exchange.owners());
             case Order.Join _, Order.Assign _, Order.Leave _ -> {}
@@ -86,9 +85,9 @@ final class Owner implements AutoCloseable {
 
     void accept(Message.Bundle bundle) {
         if (exchange != null && exchange.epoch() == bundle.epoch()) {
-            exchange.accept(bundle);
-            if (bundle.roundEnd() != null) {
-                rounds.accept(bundle.roundEnd());
+            exchange.accept(bundle.batches());
+            if (rounds != null && bundle.stageEnd() != null) {
+                rounds.accept(bundle.stageEnd());
             }
         } else if (exchange == null || bundle.epoch() > exchange.epoch()) {
             early.add(bundle);
@@ -100,32 +99,45 @@ final class Owner implements AutoCloseable {
         if (exchange == null) {
             return Long.MAX_VALUE;
         }
-        long startNanos = session.nanoTime();
-        boolean busy = work(exchange);
-        long restNanos = inRounds() && !shards.outgoingIsLarge()
-                ? keepInStep(exchange, busy)
-                : exchange.sendIfDue(shards, busy, phase == Order.Phase.HOLD);
-        if (busy || restNanos == 0) {
-            long spentNanos = session.nanoTime() - startNanos;
-            unreportedNanos += spentNanos;
-            unsurveyedNanos += phase == Order.Phase.HOLD ? 0 : spentNanos;
+        spend(Activity.BATCHES);
+        long restNanos;
+        if (rounds != null && phase == Order.Phase.EXPAND) {
+            restNanos = keepInStep(rounds, exchange);
+        } else {
+            boolean busy = work(exchange);
+            spend(Activity.BATCHES);
+            restNanos = Math.min(busy ? 0 : Long.MAX_VALUE, exchange.sendIfDue(busy, phase == Order.Phase.HOLD));
         }
-        return busy ? 0 : restNanos;
+        spend(restNanos == 0 ? Activity.BATCHES : Activity.WAITING);
+        return restNanos;
     }
 
-    private boolean inRounds() {
-        return keepsInStep && phase == Order.Phase.EXPAND;
+    /** Turns to another activity. */
+    private void spend(Activity next) {
+        if (next != activity) {
+            time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == Order.Phase.EXPAND);
+            activity = next;
+        }
     }
 
-    /** Ends or begins a round if that is due, and returns the nanoseconds until something may be. */
-    private long keepInStep(Exchange batches, boolean busy) {
-        if (rounds.waiting()) {
-            return Math.min(rounds.beginIfDue(session.nanoTime()), batches.sendIfDue(shards, busy, false));
+    /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
+    private long keepInStep(Rounds step, Exchange batches) {
+        if (step.isExpanding()) {
+            boolean more = shards.outgoingIsLarge() ? batches.pack() : expand();
+            spend(Activity.BATCHES);
+            if (!more || step.isOverdue(session.nanoTime())) {
+                step.endExpanding(session.nanoTime());
+            }
+            return 0;
         }
-        if (!busy || rounds.overdue(session.nanoTime())) {
-            batches.endRound(shards, rounds.end(session.nanoTime()));
+        long restNanos = step.exchange(session.nanoTime());
+        if (batches.deliver()) {
+            return 0;
         }
-        return 0;
+        if (restNanos == 0) {
+            step.begin(session.nanoTime());
+        }
+        return restNanos;
     }
 
     /** What has arrived comes first: it frees the network, and makes the pending sets larger. */
@@ -136,10 +148,8 @@ final class Owner implements AutoCloseable {
         if (log.congested()) {
             return false;
         }
-        shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(0, batch)));
-        // An owner that must send first ends no round, and its credit may depend on the batches that it holds back.
-        if (batches.deliver(
-                shards, inRounds() && !shards.outgoingIsLarge() ? rounds.lastDeliverable() : Integer.MAX_VALUE)) {
+        shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(batch)));
+        if (batches.deliver()) {
             return true;
         }
         if (shards.outgoingIsLarge()) {
@@ -150,14 +160,15 @@ final class Owner implements AutoCloseable {
         }
         return switch (phase) {
             case HOLD -> shards.settle();
-            case EXPAND -> !outgrown && (!keepsInStep || rounds.mayExpand()) && expand();
+            case EXPAND -> expand();
             case COUNT -> !counted && owning && count();
         };
     }
 
     private boolean expand() {
+        spend(Activity.SEARCHING);
         try {
-            return shards.expand();
+            return !outgrown && shards.expand();
         } catch (OutgrownException e) {
             notes.add(new Note.Outgrown(e.source()));
             outgrown = true;
@@ -166,6 +177,7 @@ final class Owner implements AutoCloseable {
     }
 
     private boolean count() {
+        spend(Activity.SEARCHING);
         shards.countSome().ifPresent(tallies -> {
             notes.add(new Note.Counted(tallies));
             shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
@@ -175,6 +187,7 @@ final class Owner implements AutoCloseable {
     }
 
     Status status(long networkBytes) {
+        time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == Order.Phase.EXPAND);
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
         boolean unsettled = shards.hasOutgoing()
                 || !shards.settled()
@@ -189,11 +202,10 @@ final class Owner implements AutoCloseable {
                 shards.pendingWork(),
                 shards.states(),
                 shards.memoryBytes(),
-                unreportedNanos,
+                time.takeAccount(),
                 networkBytes,
                 List.copyOf(notes));
         notes.clear();
-        unreportedNanos = 0;
         return status;
     }
 
@@ -205,10 +217,9 @@ final class Owner implements AutoCloseable {
         int self = order.owners().indexOf(seat);
         if (self >= 0 || exchange != null) {
             owning = self >= 0;
-            keepsInStep = owning && order.owners().size() > 1 && needsRounds;
             phase = Order.Phase.HOLD;
-            exchange = new Exchange(session, order.epoch(), order.owners(), self, network);
-            rounds = new Rounds(shards, self, exchange.neighbours(), session.nanoTime());
+            exchange = new Exchange(session, shards, order, self, needsRounds, network);
+            rounds = owning && order.owners().size() > 1 && needsRounds && org.reachline.shard.Tune.get("free@" + order.owners().size(), 0) == 0 ? new Rounds(shards, exchange, self, trace) : null;
             shards.assign(order.map(), self);
             List<Message.Bundle> waiting = List.copyOf(early);
             early.clear();
@@ -232,7 +243,7 @@ final class Owner implements AutoCloseable {
             if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
                 session.files().sweep(seat.node(), order.sweep());
             }
-            shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(0, batch)));
+            shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(batch)));
             String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
             writer = new CheckpointWriter(
                     checkpoint,
@@ -246,6 +257,7 @@ final class Owner implements AutoCloseable {
 
     @Override
     public void close() {
+        trace.close(session.plan().coordinator().name());
         shards.close();
         log.deleteUnsecured();
     }

@@ -1,123 +1,127 @@
 package org.reachline.explore.worker;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
-import org.reachline.explore.message.RoundEnd;
+import org.reachline.explore.message.StageEnd;
+import org.reachline.shard.Admission;
 import org.reachline.shard.RoundWork;
 import org.reachline.shard.Shards;
 
 /**
- * Keeps one owner roughly in step with its neighbours, during one epoch. Used by that worker's thread.
+ * Keeps one owner in step with all others, during one epoch. Used by that worker's thread.
  *
- * <p>In a round an owner takes in what earlier rounds sent, expands, and then sends its successors and tells every
- * neighbour. It starts the next round once they have all finished this one. Rounds affect the order of the search, and
- * never its result. The constants are measured in {@code journal/spreading-sets.md}.
+ * <p>In a round an owner expands what is pending. It then sends each stage of its {@link Hops} in turn, and waits to hear
+ * from those that send it that stage. After the last it has all of the round's batches, and knows the most work that any
+ * owner did. So all decide alike on the next {@link Admission}. Rounds affect the order of the search, and never its result.
  */
 final class Rounds {
-    /** More would save work, but leave most owners idle for most of the time. */
-    private static final int MOST_ROUNDS_PER_ADMISSION = 8;
+    /** No owner expands for longer in one round, since its mail waits meanwhile. */
+    private static final long LONGEST_WORK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Less work for each owner is not worth the messages of a round. */
-    private static final long LEAST_WORK = 3_000;
+    /** The end of a stage may be lost, or its sender paused. */
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** No owner works or waits for longer in one round: mail is held up meanwhile, and the end of a round may be lost. */
-    private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int EXPANDING = -1;
 
     private final Shards shards;
+    private final Exchange exchange;
     private final int self;
-    private final Int2ObjectOpenHashMap<RoundEnd> latest = new Int2ObjectOpenHashMap<>();
-    private Stage stage = Stage.ABSORBING;
-    private int round = 1;
-    private int lastAdmission;
-    private int knownAdmission;
-    private double admittedWork;
-    private long stageNanos;
+    private final int[][] targets;
+    private final int[][] sources;
+    private final Admission admission;
 
-    private enum Stage {
-        ABSORBING,
-        EXPANDING,
-        WAITING
-    }
+    /** By owner: the last round that it has ended towards this one. */
+    private final int[] heard;
 
-    Rounds(Shards shards, int self, int[] neighbours, long nowNanos) {
-        stageNanos = nowNanos;
+    /** The most work that is known of this round and of the next, by their parity. */
+    private final RoundWork[] mostWork = {RoundWork.NONE, RoundWork.NONE};
+
+    private final Trace trace;
+    private int round;
+    private final long patience;
+    private int latest;
+    private int stage;
+    private long sinceNanos;
+
+    /** It begins as if a round had just ended. */
+    Rounds(Shards shards, Exchange exchange, int self, Trace trace) {
+        this.trace = trace;
         this.shards = shards;
+        this.exchange = exchange;
         this.self = self;
-        for (int neighbour : neighbours) {
-            latest.put(neighbour, new RoundEnd(neighbour, 0, 0, RoundWork.NONE));
+        stage = exchange.hops.stages();
+        targets = new int[stage][];
+        sources = new int[stage][];
+        for (int index = 0; index < stage; index++) {
+            targets[index] = exchange.hops.targets(index);
+            sources[index] = exchange.hops.sources(index);
+        }
+        patience = (long) (1e6 * org.reachline.shard.Tune.get("wait@" + exchange.owners().size(), 3000));
+        admission = new Admission(exchange.owners().size());
+        heard = new int[exchange.owners().size()];
+    }
+
+    void accept(StageEnd end) {
+        heard[end.owner()] = Math.max(heard[end.owner()], end.round());
+        latest = Math.max(latest, end.round());
+        if (end.round() >= round) {
+            mostWork[end.round() & 1] = mostWork[end.round() & 1].max(end.mostWork());
         }
     }
 
-    void accept(RoundEnd end) {
-        if (latest.containsKey(end.owner()) && latest.get(end.owner()).round() < end.round()) {
-            latest.put(end.owner(), end);
-            knownAdmission = Math.max(knownAdmission, end.lastAdmission());
+    boolean isExpanding() {
+        return stage == EXPANDING;
+    }
+
+    boolean isOverdue(long nowNanos) {
+        return nowNanos - sinceNanos >= LONGEST_WORK_NANOS;
+    }
+
+    /** Sends what there is credit for. What is left goes in a later round. */
+    void endExpanding(long nowNanos) {
+        mostWork[round & 1] = mostWork[round & 1].max(shards.roundWork());
+        trace.mark("E", shards.roundWork().first(), shards.roundWork().repeated());
+        while (exchange.pack()) {
+            // Each call packs some.
         }
+        nextStage(nowNanos);
     }
 
-    /** Returns the last round whose batches may be taken in now. */
-    int lastDeliverable() {
-        return stage == Stage.WAITING ? round : round - 1;
-    }
-
-    /** Is asked once nothing is left to take in. */
-    boolean mayExpand() {
-        if (stage == Stage.ABSORBING) {
-            stage = Stage.EXPANDING;
-            shards.beginRound(admit());
+    /** Sends the stages whose turn has come. Returns 0 once none is left, and else the most nanoseconds to wait. */
+    long exchange(long nowNanos) {
+        while (stage < sources.length) {
+            long leftNanos = sinceNanos + patience - nowNanos;
+            if (leftNanos > 0 && !hasHeardAll()) {
+                return leftNanos;
+            }
+            nextStage(nowNanos);
         }
-        return stage == Stage.EXPANDING;
-    }
-
-    boolean waiting() {
-        return stage == Stage.WAITING;
-    }
-
-    boolean overdue(long nowNanos) {
-        return nowNanos - stageNanos >= LONGEST_NANOS;
-    }
-
-    /** Ends this owner's work in the round. Returns what to tell the neighbours. */
-    RoundEnd end(long nowNanos) {
-        stage = Stage.WAITING;
-        stageNanos = nowNanos;
-        return new RoundEnd(self, round, lastAdmission, shards.roundWork());
-    }
-
-    /** Begins another round if it is time to, and returns 0 then, or else the most nanoseconds left to wait. */
-    long beginIfDue(long nowNanos) {
-        int finishedByAll =
-                latest.values().stream().mapToInt(RoundEnd::round).min().orElse(round);
-        if (finishedByAll < round && !overdue(nowNanos)) {
-            return stageNanos + LONGEST_NANOS - nowNanos;
-        }
-        round = Math.max(round, finishedByAll) + 1;
-        stageNanos = nowNanos;
-        stage = Stage.ABSORBING;
         return 0;
     }
 
-    /** Old markings are near enough to rest once they take no more work than the last new ones did. */
-    private boolean admit() {
-        admittedWork = Math.max(admittedWork, mean(RoundWork::first));
-        boolean ebbed = mean(RoundWork::repeated) <= Math.max(LEAST_WORK, admittedWork);
-        if (knownAdmission > lastAdmission) {
-            lastAdmission = knownAdmission;
-        } else if (ebbed || round - lastAdmission >= MOST_ROUNDS_PER_ADMISSION) {
-            lastAdmission = round;
-        } else {
-            return false;
+    /** The last round has ended, and its batches have been taken in. */
+    void begin(long nowNanos) {
+        shards.beginRound(admission.admitsAfter(mostWork[round & 1]));
+        mostWork[round++ & 1] = RoundWork.NONE;
+        trace.mark("B", exchange.epoch(), round);
+        round = Math.max(round, latest);
+        stage = EXPANDING;
+        sinceNanos = nowNanos;
+    }
+
+    private boolean hasHeardAll() {
+        for (int source : sources[stage]) {
+            if (heard[source] < round) {
+                return false;
+            }
         }
-        admittedWork = 0;
         return true;
     }
 
-    private double mean(ToLongFunction<RoundWork> part) {
-        return latest.values().stream()
-                .map(RoundEnd::work)
-                .mapToLong(part)
-                .average()
-                .orElse(0);
+    private void nextStage(long nowNanos) {
+        sinceNanos = nowNanos;
+        trace.mark("S", stage + 1, exchange.starved);
+        if (++stage < targets.length) {
+            exchange.endStage(targets[stage], new StageEnd(self, round, mostWork[round & 1]));
+        }
     }
 }

@@ -79,7 +79,7 @@ final class ClockSetShards implements Shards {
 
     @Override
     public void assign(ShardMap map, int self) {
-        store.frontier.endRounds();
+        store.frontier.goOnAlone();
         router.assign(map, self);
     }
 
@@ -236,7 +236,7 @@ final class ClockSetShards implements Shards {
 
     @Override
     public long pendingWork() {
-        return Math.max(pendingMarkings(), store.frontier.pendingWork() / WORK_PER_VISIT);
+        return store.frontier.usualRoundWork();
     }
 
     @Override

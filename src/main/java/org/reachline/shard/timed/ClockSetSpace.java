@@ -17,11 +17,10 @@ import org.reachline.task.Task;
 
 /** A task's states as markings with sets of clock values. It suits every task. Thread-safe. */
 public final class ClockSetSpace implements StateSpace {
-    /**
-     * What a message costs, in the least work of a marking. In a round of N owners each has 1/N of the work and N messages,
-     * so the best N is the square root of the round's work over this.
-     */
-    private static final double WORK_PER_MESSAGE = 60;
+    /** With less work than this in each round, an owner would spend over half of its time on the round's messages. */
+    private static final long WORK_PER_OWNER = 12_000;
+
+    private final double perOwner = org.reachline.shard.Tune.get("perOwner", WORK_PER_OWNER);
 
     private final Nets nets;
     private final Portions portions;
@@ -74,7 +73,7 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
-        return new Division(currentFunction, WorkMeter.shares(samples));
+        return new Division(currentFunction, WorkMeter.shares(samples), ShardFunction.SHARDS_PER_GROUP);
     }
 
     @Override
@@ -89,6 +88,6 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public int usefulOwners(long pendingWork) {
-        return Math.max(1, (int) Math.sqrt(pendingWork / WORK_PER_MESSAGE));
+        return (int) Math.clamp(pendingWork / perOwner, 1, ShardFunction.GROUPS);
     }
 }

@@ -3,6 +3,7 @@ package org.reachline.shard.timed;
 import static org.reachline.clocks.Sets.EMPTY;
 
 import java.util.List;
+import org.reachline.shard.Admission;
 import org.reachline.shard.RoundWork;
 import org.reachline.task.MemoryAccount;
 
@@ -10,24 +11,26 @@ import org.reachline.task.MemoryAccount;
  * The order in which markings with pending states are expanded. A record's two ints are the marking's visited set and its
  * shard. One thread uses it at a time.
  *
- * <p>It is first in, first out. The interleavings of the same steps then reach a marking together, and the union of their
- * sets is far simpler than its parts. To keep that among several owners they work in rounds, and a set that enters
- * another group of shards waits for the next round, even if it keeps its owner.
+ * <p>It goes in rounds. A set that enters another group of shards waits for the next round, and any other joins the present
+ * one. The interleavings of the same steps then reach a marking together, and the union of their sets is far simpler than
+ * its parts. A marking that was never expanded is held back for a round with an {@link Admission}.
  *
- * <p>A marking that was never expanded is held back until the others are at rest, or until a round admits it. It then
- * starts from a full set, where it would otherwise be expanded many times with thin ones, at two or three times the cost.
+ * <p>Several owners are told when a round begins. One that is alone begins its own, and admits only at rest.
  */
 final class Frontier {
     private static final int READY_PER_TAKEN = 4;
-    private static final int REMEMBERED_VISITS = 1 << 10;
+    private static final int REMEMBERED_ROUNDS = 16;
 
     final RecordQueue ready;
     private final RecordQueue nextRound;
     private final RecordQueue held;
-    private boolean inRounds;
+    boolean through;
+    private boolean admitting;
+    private boolean alone = true;
+    private long admittedWork;
     private long firstWork;
     private long repeatedWork;
-    private double usualWork;
+    private double usualRoundWork;
 
     Frontier(int words, MemoryAccount memory) {
         ready = new RecordQueue(words, memory);
@@ -40,7 +43,7 @@ final class Frontier {
     }
 
     void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
-        (visited == EMPTY ? held : inRounds && fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
+        (visited == EMPTY && !(through && admitting) ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
     }
 
     int size() {
@@ -48,48 +51,54 @@ final class Frontier {
     }
 
     boolean hasNext() {
-        return !ready.isEmpty() || (!inRounds && !held.isEmpty());
+        return !ready.isEmpty() || (alone && !(nextRound.isEmpty() && held.isEmpty()));
     }
 
     /**
      * Returns how many markings to take from {@link #ready} next, at least one. They will not see each other's successors,
-     * so they are only a small part of those that are ready, unless none was expanded before.
+     * so they are only a small part of those that are ready.
      */
     int prepare(int most) {
         if (ready.isEmpty()) {
-            ready.takeAll(held);
+            turnRound(nextRound.isEmpty());
         }
         return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
     }
 
     void beginRound(boolean admit) {
-        inRounds = true;
-        firstWork = 0;
-        repeatedWork = 0;
-        ready.takeAll(nextRound);
-        if (admit) {
-            ready.takeAll(held);
-        }
+        alone = false;
+        turnRound(admit);
     }
 
-    void endRounds() {
-        inRounds = false;
-        ready.takeAll(nextRound);
+    void goOnAlone() {
+        alone = true;
     }
 
     /** Some visits, of which some were a marking's first, have taken this much. */
     void recordWork(long work, int visits, int firstVisits) {
-        usualWork += (work - usualWork * visits) / REMEMBERED_VISITS;
         firstWork += work * firstVisits / visits;
         repeatedWork += work * (visits - firstVisits) / visits;
     }
 
-    /** Guesses the work of expanding each listed marking once. */
-    long pendingWork() {
-        return (long) (size() * usualWork);
+    /** Returns the work of a recent round. Those that several owners would not have waited for count as none. */
+    long usualRoundWork() {
+        return (long) usualRoundWork;
     }
 
     RoundWork roundWork() {
         return new RoundWork(firstWork, repeatedWork);
+    }
+
+    private void turnRound(boolean admit) {
+        boolean counts = !alone || firstWork > 0 || !Admission.hasEbbed(repeatedWork, admittedWork);
+        usualRoundWork += (firstWork + repeatedWork - (counts ? usualRoundWork : 0)) / REMEMBERED_ROUNDS;
+        admittedWork = firstWork > 0 ? firstWork : admittedWork;
+        firstWork = 0;
+        repeatedWork = 0;
+        ready.takeAll(nextRound);
+        admitting = admit;
+        if (admit) {
+            ready.takeAll(held);
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.Status;
+import org.reachline.explore.message.TimeAccount;
 import org.reachline.task.Progress;
 
 final class LedgerTest {
@@ -14,7 +15,7 @@ final class LedgerTest {
     @Test
     void countingAndTracingShowTheirTimeAndTracingHoldsNoWorkersMemory() {
         Ledger ledger = new Ledger();
-        Status searched = new Status(0, 0, 0, 0, 0, new long[] {7}, 1 << 30, SECOND_NANOS, 0, List.of());
+        Status searched = new Status(0, 0, 0, 0, 0, new long[] {7}, 1 << 30, new TimeAccount(SECOND_NANOS, 0, 0), 0, List.of());
         ledger.record(searched);
         ledger.recordWhole(searched);
 

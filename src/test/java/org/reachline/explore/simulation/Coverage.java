@@ -54,7 +54,7 @@ final class Coverage {
         } else if (envelope.message() instanceof Message.Bundle bundle) {
             note(
                     Feature.WORKED_IN_ROUNDS,
-                    bundle.roundEnd() != null && !bundle.batches().isEmpty());
+                    bundle.stageEnd() != null && !bundle.batches().isEmpty());
             note(
                     Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);

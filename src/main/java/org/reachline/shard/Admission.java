@@ -1,0 +1,33 @@
+package org.reachline.shard;
+
+/**
+ * Decides when the markings that were never expanded may join a round. One thread uses it at a time.
+ *
+ * <p>They wait until the others are near rest. They then start from full sets, where they would otherwise be expanded many
+ * times with thin ones, at up to six times the cost. The figures are in {@code journal/spreading-sets.md}.
+ */
+public final class Admission {
+    /** Rounds with less work, for the busiest owner, are mostly messages. */
+    private static final long LEAST_WORK = 3_000;
+
+    /** Waiting for full rest would take several times as many rounds, and save about a tenth of the work. */
+    private static final double EBB = 0.5;
+
+    private final double ebb;
+    public Admission(int n) { ebb = Tune.get("ebb@" + n, EBB); least = Tune.get("least@" + n, LEAST_WORK); }
+    private final double least;
+    private long admittedWork;
+
+    /** Whether a round's work on old markings is small against that of the last admission. */
+    public static boolean hasEbbed(long repeatedWork, long admittedWork) {
+        return repeatedWork <= EBB * admittedWork;
+    }
+
+    /** Takes the most work that an owner did in the last round. */
+    public boolean admitsAfter(RoundWork work) {
+        admittedWork = Math.max(admittedWork, work.first());
+        boolean admits = work.repeated() <= Math.max(least, ebb * admittedWork);
+        admittedWork = admits ? 0 : admittedWork;
+        return admits;
+    }
+}

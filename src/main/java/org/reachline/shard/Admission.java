@@ -13,9 +13,6 @@ public final class Admission {
     /** Waiting for full rest would take several times as many rounds, and save about a tenth of the work. */
     private static final double EBB = 0.5;
 
-    private final double ebb;
-    public Admission(int n) { ebb = Tune.get("ebb@" + n, EBB); least = Tune.get("least@" + n, LEAST_WORK); }
-    private final double least;
     private long admittedWork;
 
     /** Whether a round's work on old markings is small against that of the last admission. */
@@ -26,7 +23,7 @@ public final class Admission {
     /** Takes the most work that an owner did in the last round. */
     public boolean admitsAfter(RoundWork work) {
         admittedWork = Math.max(admittedWork, work.first());
-        boolean admits = work.repeated() <= Math.max(least, ebb * admittedWork);
+        boolean admits = work.repeated() <= Math.max(LEAST_WORK, EBB * admittedWork);
         admittedWork = admits ? 0 : admittedWork;
         return admits;
     }

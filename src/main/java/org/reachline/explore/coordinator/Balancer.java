@@ -28,15 +28,15 @@ final class Balancer {
 
     private static final double GROWTH_AT_ONCE = 1.5;
     private static final double BALANCED_UTILISATION = 0.8;
-    private final double LEAST_GAIN = org.reachline.shard.Tune.get("gain", 1.15);
+    private static final double LEAST_GAIN = 1.15;
 
     /**
      * A move costs more the more has been stored, and the new owners must compute their tables again. So one that adds no
      * owner waits until this part of the search's time has passed since the last.
      */
-    private final double LEAST_PART_UNMOVED = org.reachline.shard.Tune.get("part", 0.4);
+    private static final double LEAST_PART_UNMOVED = 0.4;
 
-    /** Owners are kept or added so that each fills at most this part of its machine's memory. */
+    /** On a cluster, owners are kept or added so that each fills at most this part of its node's memory. */
     private static final double MOST_PART_OF_MEMORY = 0.4;
 
     private static final int SEARCHING_PER_PAUSE = 8;
@@ -84,8 +84,10 @@ final class Balancer {
     }
 
     int usefulOwners() {
-        double bytesPerOwner = MOST_PART_OF_MEMORY * session.environment().memory().limitBytes();
-        return Math.max(session.space().usefulOwners((long) peakPending), (int) Math.ceil(memoryBytes / bytesPerOwner));
+        double bytesPerOwner =
+                MOST_PART_OF_MEMORY * session.environment().memory().limitBytes();
+        int forMemory = session.plan().spares().isEmpty() ? 1 : (int) Math.ceil(memoryBytes / bytesPerOwner);
+        return Math.max(session.space().usefulOwners((long) peakPending), forMemory);
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
@@ -138,7 +140,7 @@ final class Balancer {
         boolean aboutAsGood = sameShards
                 && owners.equals(current.owners())
                 && ShardDealer.makespan(division.shares(), speeds, present)
-                        < org.reachline.shard.Tune.get("gain@" + owners.size(), LEAST_GAIN) * ShardDealer.makespan(division.shares(), speeds, dealt);
+                        < LEAST_GAIN * ShardDealer.makespan(division.shares(), speeds, dealt);
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(new Order.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));
@@ -146,7 +148,7 @@ final class Balancer {
 
     /** The workers have an assignment, for which they have held for some time. */
     void adopt(Order.Assign assignment, long heldNanos, long busyNanos) {
-        LOG.info(
+        LOG.debug(
                 "epoch {}: {} owners, after a pause of {} ms",
                 assignment.epoch(),
                 assignment.owners().size(),

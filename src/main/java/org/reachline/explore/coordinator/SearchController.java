@@ -287,7 +287,7 @@ final class SearchController {
                                 earlierSavingNanos = savingNanos;
                                 savingNanos = savedNanos - heldNanos;
                                 LoggerFactory.getLogger(SearchController.class)
-                                        .info("held {} ms for a checkpoint", savingNanos / 1_000_000);
+                                        .debug("held {} ms for a checkpoint", savingNanos / 1_000_000);
                                 if (handingOver) {
                                     handOver();
                                 } else {
@@ -305,7 +305,6 @@ final class SearchController {
     }
 
     private void beginCounting() {
-        LoggerFactory.getLogger(SearchController.class).info("searched in {} ms: {}", (session.nanoTime() - startNanos) / 1000000, parts.ledger().time());
         if (options.reuse() && options.method() == CheckOptions.Method.AUTO) {
             List<Seat> owners = balancer.current().owners();
             int mostBytes = Math.min(MOST_LISTED_BYTES, LISTING_IMBALANCE * MOST_LISTED_BYTES / owners.size());
@@ -319,7 +318,6 @@ final class SearchController {
         phase = Progress.Phase.COUNTING;
         poller.poll(Order.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
-        LoggerFactory.getLogger(SearchController.class).info("counted {} on {} at {} ms: search {} batch {} wait {}", parts.handle().progress().states(), balancer.current().owners().size(), (session.nanoTime() - startNanos) / 1000000, parts.ledger().time().searchingNanos() / 1000000000, parts.ledger().time().batchNanos() / 1000000000, parts.ledger().time().waitingNanos() / 1000000000);
                 parts.finish().accept(true);
             } else {
                 poller.afterPause(this::count);

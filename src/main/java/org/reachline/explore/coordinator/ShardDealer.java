@@ -8,7 +8,6 @@ import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
-import org.reachline.shard.Tune;
 
 /** Deals shards out to owners by their speeds, and leaves each with its present owner if that has room. */
 final class ShardDealer {
@@ -17,39 +16,27 @@ final class ShardDealer {
 
     private static final double SLACK = 1.03;
 
-    /** A group of shards is halved until an owner has at least about so many pieces, whose peaks then even out. */
-    private static final int PIECES_PER_OWNER = 8;
-
     /** Some shards in a row, which are dealt together. */
     private record Piece(int first, int count, double share) {}
 
     private ShardDealer() {}
 
     /**
+     * A group of shards is halved only while it is more than an owner's part, since its halves repeat each other's work.
      * The pieces that have shown no work are dealt out apart from the others, since the work will move on to them.
      *
      * @param speeds each owner's part of the group's speed
      * @param present each shard's present owner, or {@link #NOBODY}
      */
     static short[] deal(Division division, double[] speeds, short[] present) {
-        if (Tune.get("columns@" + speeds.length, 0) > 0) {
-            double[] columns = new double[32];
-            for (int shard = 0; shard < present.length; shard++) columns[shard % 32] += division.shares()[shard];
-            List<Piece> pieces = new ArrayList<>();
-            for (int c = 0; c < 32; c++) pieces.add(new Piece(c, 1, columns[c]));
-            pieces.sort(Comparator.comparingDouble(Piece::share).reversed());
-            short[] dealt = present.clone();
-            for (int shard = 32; shard < 64; shard++) if (dealt[shard] != dealt[shard - 32]) Arrays.fill(dealt, NOBODY);
-            deal(pieces, speeds, dealt);
-            for (int shard = 32; shard < present.length; shard++) dealt[shard] = dealt[shard % 32];
-            return dealt;
-        }
         double least = Arrays.stream(division.shares()).min().orElseThrow();
         List<Piece> quiet = new ArrayList<>();
         List<Piece> busy = new ArrayList<>();
-        double largest = 1.0 / (Tune.get("pieces@" + speeds.length, PIECES_PER_OWNER) * speeds.length);
+        double largest = 1.0 / speeds.length;
         for (int first = 0; first < ShardMap.SHARDS; first += division.groupSize()) {
-            double most = Arrays.stream(division.shares(), first, first + division.groupSize()).max().orElseThrow();
+            double most = Arrays.stream(division.shares(), first, first + division.groupSize())
+                    .max()
+                    .orElseThrow();
             divide(division.shares(), first, division.groupSize(), largest, most > least ? busy : quiet);
         }
         busy.sort(Comparator.comparingDouble(Piece::share).reversed());
@@ -90,7 +77,8 @@ final class ShardDealer {
         List<Piece> moving = new ArrayList<>();
         for (Piece piece : pieces) {
             int owner = owners[piece.first()];
-            if (owner != NOBODY && (loads[owner] == 0 || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
+            if (owner != NOBODY
+                    && (loads[owner] == 0 || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
                 give(piece, owner, loads, owners);
             } else {
                 moving.add(piece);

@@ -4,7 +4,7 @@ package org.reachline.explore.group;
  * The sizes that shape a run. A simulation shrinks them, so that small models take every path.
  *
  * @param creditBytes how much a worker may send between two polls
- * @param mostDirectOwners larger groups on several nodes route their batches over a grid
+ * @param mostDirectOwners larger groups on several nodes pass their batches on in several hops
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
  * @param surveyNanos the least time between two looks at the balance of a group
  * @param swappingNanos for how long any search may move states between files and memory

@@ -16,7 +16,9 @@ public record TimeAccount(long searchingNanos, long batchNanos, long waitingNano
 
     public TimeAccount plus(TimeAccount other) {
         return new TimeAccount(
-                searchingNanos + other.searchingNanos, batchNanos + other.batchNanos, waitingNanos + other.waitingNanos);
+                searchingNanos + other.searchingNanos,
+                batchNanos + other.batchNanos,
+                waitingNanos + other.waitingNanos);
     }
 
     public long busyNanos() {

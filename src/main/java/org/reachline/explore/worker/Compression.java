@@ -17,9 +17,7 @@ final class Compression {
     }
 
     static Batch compressed(byte[] states) {
-        return states.length < LEAST_BYTES
-                ? plain(states)
-                : new Batch(states.length, Zstd.compress(states, LEVEL));
+        return states.length < LEAST_BYTES ? plain(states) : new Batch(states.length, Zstd.compress(states, LEVEL));
     }
 
     static byte[] statesOf(Batch batch) {

@@ -14,7 +14,6 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.shard.Shards;
-import org.reachline.shard.Tune;
 
 /**
  * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that
@@ -37,7 +36,6 @@ final class Exchange implements Shards.Outlet {
     /** Each link costs a message in every round, and each stage a wait. See {@code journal/spreading-sets.md}. */
     private static final int LARGEST_RADIX_IN_ROUNDS = 6;
 
-    int starved;
     final Hops hops;
     private final Session session;
     private final Shards shards;
@@ -72,7 +70,7 @@ final class Exchange implements Shards.Outlet {
         owners = assignment.owners();
         int radix = Math.min(
                 session.environment().limits().mostDirectOwners(),
-                inRounds ? (int) Tune.get("radix@" + owners.size(), LARGEST_RADIX_IN_ROUNDS) : Integer.MAX_VALUE);
+                inRounds ? LARGEST_RADIX_IN_ROUNDS : Integer.MAX_VALUE);
         boolean direct = self == Batch.NO_OWNER || owners.stream().allMatch(session::isLocal);
         hops = new Hops(owners.size(), self, direct ? owners.size() : radix);
         inbox = new Inbox(owners.size());
@@ -128,7 +126,6 @@ final class Exchange implements Shards.Outlet {
 
     /** Turns some outgoing states into batches, and returns false if there are none or the credit is spent. */
     boolean pack() {
-        if (creditBytes <= 0 && shards.hasOutgoing()) starved++;
         boolean possible = creditBytes > 0 && shards.hasOutgoing();
         if (possible) {
             shards.drain(this);
@@ -163,7 +160,9 @@ final class Exchange implements Shards.Outlet {
 
     @Override
     public void send(int owner, byte[] states) {
-        Batch batch = (session.sharesMachine(owners.get(owner)) ? Compression.plain(states) : Compression.compressed(states))
+        Batch batch = (session.sharesMachine(owners.get(owner))
+                        ? Compression.plain(states)
+                        : Compression.compressed(states))
                 .addressed(owner, self, nextSequence[owner]++);
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
@@ -178,7 +177,8 @@ final class Exchange implements Shards.Outlet {
 
     private void route(Batch batch) {
         byNextHop
-                .computeIfAbsent(self == Batch.NO_OWNER ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
+                .computeIfAbsent(
+                        self == Batch.NO_OWNER ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
                 .add(batch);
     }
 

@@ -34,7 +34,6 @@ final class Owner implements AutoCloseable {
     /** Bundles of an epoch that this worker has not yet been told of. */
     private final List<Message.Bundle> early = new ArrayList<>();
 
-    private final Trace trace = new Trace();
     private final Timekeeper time;
     private @Nullable Rounds rounds;
     private @Nullable Exchange exchange;
@@ -76,7 +75,8 @@ final class Owner implements AutoCloseable {
                 exchange.grant(poll.creditBytes());
             }
             case Order.Survey survey ->
-                notes.add(new Note.Surveyed(seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
+                notes.add(new Note.Surveyed(
+                        seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
             case Order.ListMarkings list -> shards.listWhileCounting(list.mostBytes());
             case Order.Save save -> save(save, exchange.owners());
             case Order.Join _, Order.Assign _, Order.Leave _ -> {}
@@ -219,7 +219,7 @@ final class Owner implements AutoCloseable {
             owning = self >= 0;
             phase = Order.Phase.HOLD;
             exchange = new Exchange(session, shards, order, self, needsRounds, network);
-            rounds = owning && order.owners().size() > 1 && needsRounds && org.reachline.shard.Tune.get("free@" + order.owners().size(), 0) == 0 ? new Rounds(shards, exchange, self, trace) : null;
+            rounds = owning && order.owners().size() > 1 && needsRounds ? new Rounds(shards, exchange, self) : null;
             shards.assign(order.map(), self);
             List<Message.Bundle> waiting = List.copyOf(early);
             early.clear();
@@ -257,7 +257,6 @@ final class Owner implements AutoCloseable {
 
     @Override
     public void close() {
-        trace.close(session.plan().coordinator().name());
         shards.close();
         log.deleteUnsecured();
     }

@@ -35,16 +35,12 @@ final class Rounds {
     /** The most work that is known of this round and of the next, by their parity. */
     private final RoundWork[] mostWork = {RoundWork.NONE, RoundWork.NONE};
 
-    private final Trace trace;
     private int round;
-    private final long patience;
-    private int latest;
     private int stage;
     private long sinceNanos;
 
     /** It begins as if a round had just ended. */
-    Rounds(Shards shards, Exchange exchange, int self, Trace trace) {
-        this.trace = trace;
+    Rounds(Shards shards, Exchange exchange, int self) {
         this.shards = shards;
         this.exchange = exchange;
         this.self = self;
@@ -55,14 +51,12 @@ final class Rounds {
             targets[index] = exchange.hops.targets(index);
             sources[index] = exchange.hops.sources(index);
         }
-        patience = (long) (1e6 * org.reachline.shard.Tune.get("wait@" + exchange.owners().size(), 3000));
-        admission = new Admission(exchange.owners().size());
+        admission = new Admission();
         heard = new int[exchange.owners().size()];
     }
 
     void accept(StageEnd end) {
         heard[end.owner()] = Math.max(heard[end.owner()], end.round());
-        latest = Math.max(latest, end.round());
         if (end.round() >= round) {
             mostWork[end.round() & 1] = mostWork[end.round() & 1].max(end.mostWork());
         }
@@ -79,7 +73,6 @@ final class Rounds {
     /** Sends what there is credit for. What is left goes in a later round. */
     void endExpanding(long nowNanos) {
         mostWork[round & 1] = mostWork[round & 1].max(shards.roundWork());
-        trace.mark("E", shards.roundWork().first(), shards.roundWork().repeated());
         while (exchange.pack()) {
             // Each call packs some.
         }
@@ -89,7 +82,7 @@ final class Rounds {
     /** Sends the stages whose turn has come. Returns 0 once none is left, and else the most nanoseconds to wait. */
     long exchange(long nowNanos) {
         while (stage < sources.length) {
-            long leftNanos = sinceNanos + patience - nowNanos;
+            long leftNanos = sinceNanos + LONGEST_WAIT_NANOS - nowNanos;
             if (leftNanos > 0 && !hasHeardAll()) {
                 return leftNanos;
             }
@@ -102,8 +95,6 @@ final class Rounds {
     void begin(long nowNanos) {
         shards.beginRound(admission.admitsAfter(mostWork[round & 1]));
         mostWork[round++ & 1] = RoundWork.NONE;
-        trace.mark("B", exchange.epoch(), round);
-        round = Math.max(round, latest);
         stage = EXPANDING;
         sinceNanos = nowNanos;
     }
@@ -119,7 +110,6 @@ final class Rounds {
 
     private void nextStage(long nowNanos) {
         sinceNanos = nowNanos;
-        trace.mark("S", stage + 1, exchange.starved);
         if (++stage < targets.length) {
             exchange.endStage(targets[stage], new StageEnd(self, round, mostWork[round & 1]));
         }

@@ -26,7 +26,9 @@ final class Timekeeper {
     @SuppressWarnings("EnumOrdinal") // It indexes an array.
     void charge(Activity activity, long nowNanos, boolean showsSpeed) {
         nanos[activity.ordinal()] += nowNanos - lastNanos;
-        unsurveyedNanos += showsSpeed && (activity == Activity.SEARCHING || activity == Activity.BATCHES) ? nowNanos - lastNanos : 0;
+        unsurveyedNanos += showsSpeed && (activity == Activity.SEARCHING || activity == Activity.BATCHES)
+                ? nowNanos - lastNanos
+                : 0;
         lastNanos = nowNanos;
     }
 

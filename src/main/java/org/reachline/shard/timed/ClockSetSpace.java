@@ -17,10 +17,11 @@ import org.reachline.task.Task;
 
 /** A task's states as markings with sets of clock values. It suits every task. Thread-safe. */
 public final class ClockSetSpace implements StateSpace {
-    /** With less work than this in each round, an owner would spend over half of its time on the round's messages. */
-    private static final long WORK_PER_OWNER = 12_000;
-
-    private final double perOwner = org.reachline.shard.Tune.get("perOwner", WORK_PER_OWNER);
+    /**
+     * A round is shared less evenly the more owners it has, so n of them need this much work in it times n squared. The
+     * figures are in {@code journal/spreading-sets.md}.
+     */
+    private static final double WORK_PER_PAIR = 4_000;
 
     private final Nets nets;
     private final Portions portions;
@@ -88,6 +89,6 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public int usefulOwners(long pendingWork) {
-        return (int) Math.clamp(pendingWork / perOwner, 1, ShardFunction.GROUPS);
+        return Math.clamp((long) Math.sqrt(pendingWork / WORK_PER_PAIR), 1, ShardFunction.GROUPS);
     }
 }

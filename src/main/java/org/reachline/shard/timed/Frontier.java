@@ -24,8 +24,6 @@ final class Frontier {
     final RecordQueue ready;
     private final RecordQueue nextRound;
     private final RecordQueue held;
-    boolean through;
-    private boolean admitting;
     private boolean alone = true;
     private long admittedWork;
     private long firstWork;
@@ -43,7 +41,7 @@ final class Frontier {
     }
 
     void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
-        (visited == EMPTY && !(through && admitting) ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
+        (visited == EMPTY ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
     }
 
     int size() {
@@ -96,7 +94,6 @@ final class Frontier {
         firstWork = 0;
         repeatedWork = 0;
         ready.takeAll(nextRound);
-        admitting = admit;
         if (admit) {
             ready.takeAll(held);
         }

@@ -161,7 +161,7 @@ final class MarkingStore implements ClockSets.Roots {
     }
 
     private int shardOf(int[] marking) {
-        return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.counterHash(marking, 0));
+        return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.hash(marking, 0));
     }
 
     /**
@@ -236,7 +236,7 @@ final class MarkingStore implements ClockSets.Roots {
         KeyTable table = tableOf(group * ShardFunction.SHARDS_PER_GROUP);
         size -= table.size();
         table.removeIf(slot -> {
-            int shard = ShardFunction.shardIn(group, codec.counterHash(table.cells, slot));
+            int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
             if (leaves.test(shard) && table.value(slot) != GONE) {
                 leave(table.cells, slot, shard, table.value(slot), EMPTY, leaving);
             }

@@ -36,7 +36,6 @@ final class Router implements ClockSets.Roots {
 
     private short[] owners = {};
     private int self = -1;
-    private boolean chain;
 
     Router(SetGraph graph, MarkingStore store, int batchBytes, MemoryAccount memory) {
         this.store = store;
@@ -57,9 +56,6 @@ final class Router implements ClockSets.Roots {
         }
         owners = map.owners();
         self = newSelf;
-        int n = 0; for (short o : owners) n = Math.max(n, o + 1);
-        chain = org.reachline.shard.Tune.get("chain@" + n, 0) > 0;
-        store.frontier.through = org.reachline.shard.Tune.get("through@" + n, 0) > 0;
         readersBySender.clear();
         outbox.assign(self);
         if (!leavingGroups.isEmpty()) {
@@ -71,7 +67,7 @@ final class Router implements ClockSets.Roots {
     void route(StateSets from, Moves moves) {
         offers.markings = moves.targets;
         for (int move = 0; move < moves.size; move++) {
-            boolean otherGroup = !chain && moves.clockHashes[move] != from.clockHash(moves.sources[move]);
+            boolean otherGroup = moves.clockHashes[move] != from.clockHash(moves.sources[move]);
             route(move * words, moves.clockHashes[move], EMPTY, moves.images[move], otherGroup);
         }
         store.offer(offers);
@@ -126,7 +122,7 @@ final class Router implements ClockSets.Roots {
     /** Takes the marking that begins at {@code at} among those of the offers. */
     private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
         long hash = codec.hash(offers.markings, at);
-        int shard = ShardFunction.shardOf(clockHash, codec.counterHash(offers.markings, at));
+        int shard = ShardFunction.shardOf(clockHash, hash);
         if (isForeign(shard)) {
             passOn(offers.markings, at, shard, visited, pending);
             return;

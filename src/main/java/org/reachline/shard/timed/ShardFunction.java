@@ -20,7 +20,7 @@ final class ShardFunction {
     }
 
     static int shardIn(int group, long hash) {
-        return group * SHARDS_PER_GROUP + (HashCommon.murmurHash3((int) hash) & SHARDS_PER_GROUP - 1);
+        return group * SHARDS_PER_GROUP + ((int) (hash >>> 24) & SHARDS_PER_GROUP - 1);
     }
 
     static int groupOf(int shard) {

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +37,6 @@ public final class Field {
 
     public boolean isCounter() {
         return states == null;
-    }
-
-    /** Whether one of its places may hold several tokens. */
-    boolean holdsSeveral() {
-        return states == null
-                ? mask > 1
-                : IntStream.range(0, states.size())
-                        .flatMap(number -> Arrays.stream(states.get(number)))
-                        .anyMatch(tokens -> tokens > 1);
     }
 
     /** The marking's words begin at {@code at}. */

@@ -1,6 +1,5 @@
 package org.reachline.symbolic.marking;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,9 +32,6 @@ public final class MarkingCodec {
     /** For each configuration in turn, the spare bits of its counters in each word. */
     private final int[] overflowBits;
 
-    /** Likewise, the bits of those that hold several tokens. */
-    private final int[] counterBits;
-
     public MarkingCodec(Nets nets, int generosity) {
         this.nets = nets;
         this.generosity = generosity;
@@ -63,13 +59,9 @@ public final class MarkingCodec {
                         (placeClass, component, index) -> counterBits(largest[placeClass], component, index)));
         words = Arrays.stream(fields).mapToInt(Fields::words).reduce(Words.FEWEST, Math::max);
         overflowBits = new int[nets.size() * words];
-        counterBits = new int[overflowBits.length];
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             for (Field counter : fields[configuration].counters()) {
                 overflowBits[configuration * words + counter.word] |= counter.overflowBit();
-            }
-            for (Field field : fields[configuration].all()) {
-                counterBits[configuration * words + field.word] |= field.holdsSeveral() ? field.mask << field.shift : 0;
             }
         }
     }
@@ -180,16 +172,6 @@ public final class MarkingCodec {
     /** Returns a hash of which timed places are marked. See {@link Fields#clockHash}. */
     public int clockHash(int[] markings, int at) {
         return fields[configurationOf(markings, at)].clockHash(markings, at);
-    }
-
-    /** Returns a hash of the counters that hold several tokens, such as buffers. Few steps change it. */
-    public int counterHash(int[] markings, int at) {
-        int first = configurationOf(markings, at) * words;
-        int hash = 0;
-        for (int word = 0; word < words; word++) {
-            hash = HashCommon.mix(hash + (markings[at + word] & counterBits[first + word]));
-        }
-        return hash;
     }
 
     /** Returns a hash of the whole marking, whose high bits are the best. */

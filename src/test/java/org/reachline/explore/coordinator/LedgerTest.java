@@ -15,7 +15,8 @@ final class LedgerTest {
     @Test
     void countingAndTracingShowTheirTimeAndTracingHoldsNoWorkersMemory() {
         Ledger ledger = new Ledger();
-        Status searched = new Status(0, 0, 0, 0, 0, new long[] {7}, 1 << 30, new TimeAccount(SECOND_NANOS, 0, 0), 0, List.of());
+        Status searched =
+                new Status(0, 0, 0, 0, 0, new long[] {7}, 1 << 30, new TimeAccount(SECOND_NANOS, 0, 0), 0, List.of());
         ledger.record(searched);
         ledger.recordWhole(searched);
 

@@ -18,8 +18,8 @@ class ShardDealerTest {
 
         short[] owners = ShardDealer.deal(division, SPEEDS, unowned());
 
-        assertThat(ShardDealer.makespan(division.shares(), SPEEDS, owners)).isLessThan(1.2);
-        assertThat(ownersOfGroup(owners, 0)).isEqualTo(SPEEDS.length);
+        assertThat(ShardDealer.makespan(division.shares(), SPEEDS, owners)).isLessThan(1.3);
+        assertThat(ownersOfGroup(owners, 0)).isGreaterThan(1);
         assertThat(IntStream.range(1, ShardMap.SHARDS / GROUP)).allMatch(group -> ownersOfGroup(owners, group) == 1);
     }
 

@@ -262,14 +262,14 @@ public final class ClockSets {
         void update(IntUnaryOperator keep);
     }
 
-    /** A collection visits every root, so it waits until there may be more garbage than that, or memory is short. */
+    /** A collection visits every root, so it waits until there may be more garbage than that, or than half of the free memory. */
     public boolean wantsCollection(long roots) {
         long words = store.old.usedWords();
         if (words < liveWords + liveWords / 4 + LEAST_WORDS_IF_SHORT) {
             return false;
         }
         return words > Math.max(LEAST_WORDS_TO_COLLECT, GROWTH_BEFORE_COLLECTION * liveWords) + roots
-                || memory.roomBytes() < words * Long.BYTES;
+                || memory.roomBytes() < 2 * (words - liveWords) * Long.BYTES;
     }
 
     /** Frees all sets but the roots, which are updated several times. */

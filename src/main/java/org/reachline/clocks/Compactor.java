@@ -39,7 +39,7 @@ final class Compactor {
         compactor.move();
         roots.update(compactor::moved);
         unique.rebuild(compactor.newAddresses);
-        store.old.trim(store.old.usedWords());
+        store.old.trim(Math.min(store.old.usedWords(), memory.roomBytes() / (4 * Long.BYTES)));
         memory.free(compactor.live);
         memory.free(compactor.liveBelow);
         memory.free(compactor.newAddresses);

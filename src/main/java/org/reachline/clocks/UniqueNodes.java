@@ -53,16 +53,20 @@ final class UniqueNodes {
         }
         int address = store.write(store.old, entries, base, length, 0);
         slots[slot] = HashSlots.content(hash, address);
-        if (++count > slots.length / 3 * 2) {
+        if (++count > slots.length / 3 * 2 && (count > slots.length / 8 * 7 || hasRoomToDouble())) {
             slots = HashSlots.doubled(slots, memory);
         }
         return address;
     }
 
+    private boolean hasRoomToDouble() {
+        return memory.roomBytes() > 4L * slots.length * Long.BYTES;
+    }
+
     /** Indexes the old nodes anew, after they have moved to these addresses. */
     void rebuild(int[] addresses) {
         count = addresses.length;
-        long roomy = Math.max(FEWEST_SLOTS, 8L * Integer.highestOneBit(count));
+        long roomy = Math.max(FEWEST_SLOTS, (hasRoomToDouble() ? 8L : 4L) * Integer.highestOneBit(count));
         if (slots.length > roomy) {
             memory.free(slots);
             slots = memory.newLongs(roomy);

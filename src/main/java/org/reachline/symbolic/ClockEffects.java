@@ -47,7 +47,7 @@ final class ClockEffects {
 
     private final int[] key = new int[KEY_WORDS];
     private final int[] found = new int[Prefetch.AT_ONCE];
-    private final TablePrefetch tablePrefetch = new TablePrefetch();
+    private final KeySearches searches = new KeySearches();
     private final Prefetch prefetch = new Prefetch();
 
     /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link Action#RESET}. */
@@ -86,15 +86,16 @@ final class ClockEffects {
     void prefetch(StateSets from, Moves moves, int[] indexes, int count) {
         for (int index = 0; index < count; index++) {
             writeKey(from, moves, indexes[index]);
-            tablePrefetch.set(index, numbers, Words.hash(key, 0, KEY_WORDS));
+            searches.set(index, numbers, Words.hash(key, 0, KEY_WORDS));
         }
-        tablePrefetch.fetch(count);
+        searches.fetch(count);
         int known = 0;
         for (int index = 0; index < count; index++) {
             writeKey(from, moves, indexes[index]);
-            found[known] = numbers.value(numbers.find(key, 0));
+            found[known] = numbers.value(searches.find(index, numbers, key, 0));
             known += -found[known] >>> 31;
         }
+        searches.end(count);
         int read = 0;
         for (int index = 0; index < known; index++) {
             Action action = actions.get(found[index]);

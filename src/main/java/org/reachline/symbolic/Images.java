@@ -15,7 +15,9 @@ import org.reachline.clocks.Prefetch;
 final class Images {
     // Topics that no effect has.
     private static final int STUCK = NUMBER;
-    private static final int STARTS = Integer.MAX_VALUE;
+    private static final int STARTS = 2 | NUMBER;
+
+    private static final long MOST_EDGES_BESIDE_IMAGE = (1 << ShapeMemo.ANSWER_BITS - ShapeMemo.SET_BITS) - 1;
 
     private final LabelledSets labelled;
     private final ClockSets sets;
@@ -45,11 +47,11 @@ final class Images {
             int count = recall(images, from, moves, start, 0);
             for (int index = 0; index < count; index++) {
                 int move = unknown[index];
-                moves.images[move] = image(from, moves.sources[move], moves.effects[move]);
+                moves.edges[move] = answerOf(from, moves.sources[move], moves.effects[move]);
             }
         }
         policy.record(moves.size, computed);
-        moves.dropEmpty();
+        moves.unpackAnswers();
     }
 
     /** Counts the edges of some moves. */
@@ -57,22 +59,28 @@ final class Images {
         counts.findRecords(from, from.records);
         for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
             int count = recall(counts, from, moves, start, NUMBER);
-            for (int move = start; move < Math.min(moves.size, start + Prefetch.AT_ONCE); move++) {
-                moves.edges[move] = moves.images[move];
-            }
             for (int index = 0; index < count; index++) {
                 int move = unknown[index];
-                moves.edges[move] = edges(from, moves.sources[move], moves.effects[move]);
+                moves.edges[move] = edges(counts, from, moves.sources[move], moves.effects[move]);
             }
         }
     }
 
-    /** Puts a memo's answers for some moves from one on into their images. Returns how many it lists as {@link #unknown}. */
+    /** Counts the edges that did not come with the images. */
+    void completeEdges(StateSets from, Moves moves) {
+        for (int move = 0; move < moves.size; move++) {
+            if (moves.edges[move] == 0) {
+                moves.edges[move] = edges(images, from, moves.sources[move], moves.effects[move]);
+            }
+        }
+    }
+
+    /** Puts a memo's answers for some moves from one on into their edges. Returns how many it lists as {@link #unknown}. */
     private int recall(ShapeMemo memo, StateSets from, Moves moves, int start, int topicFlag) {
         int count = 0;
         for (int move = start, end = Math.min(moves.size, start + Prefetch.AT_ONCE); move < end; move++) {
-            int answer = memo.get(from.records[moves.sources[move]], moves.effects[move] | topicFlag);
-            moves.images[move] = answer;
+            long answer = memo.get(from.records[moves.sources[move]], topicOf(moves.effects[move]) | topicFlag);
+            moves.edges[move] = answer;
             if (answer == UNKNOWN) {
                 unknown[count++] = move;
             }
@@ -85,7 +93,7 @@ final class Images {
 
     /** Whether a source passes a moment in the guard of an effect that is a test. */
     boolean passes(StateSets from, int source, int test) {
-        return image(from, source, test) != EMPTY;
+        return answerOf(from, source, test) != EMPTY;
     }
 
     /** Whether answers about a source are remembered. */
@@ -95,7 +103,7 @@ final class Images {
 
     /** Returns the number that {@link #rememberStarts} was given for a source's set and shape, or {@link ShapeMemo#UNKNOWN}. */
     int recallStarts(StateSets from, int source) {
-        return recall(images, from.sets[source], from.shapes[source], STARTS);
+        return (int) recall(images, from.sets[source], from.shapes[source], STARTS);
     }
 
     void rememberStarts(StateSets from, int source, int number) {
@@ -129,20 +137,26 @@ final class Images {
         return actions.timing(sets.labelOf(set), shape);
     }
 
-    private int image(StateSets from, int source, int effect) {
+    /** Returns a move's image, and above that its edges if those are known and few, or else 0. */
+    private long answerOf(StateSets from, int source, int effect) {
         int set = from.sets[source];
         Shape shape = from.shapes[source];
         if (!remembers(from, source)) {
             return computeImage(from, source, effect);
         }
         int record = images.findRecord(set, shape.id);
-        int image = images.get(record, effect);
-        if (image == UNKNOWN) {
+        long answer = images.get(record, topicOf(effect));
+        if (answer == UNKNOWN) {
             computed++;
-            image = sets.intern(computeImage(from, source, effect));
-            images.put(record, set, shape.id, effect, image);
+            answer = sets.intern(computeImage(from, source, effect));
+            long edges = answer != EMPTY && from.counted[source] ? computeEdges(set, shape, effect) : 0;
+            answer |= edges <= MOST_EDGES_BESIDE_IMAGE ? edges << ShapeMemo.SET_BITS : 0;
+            images.put(record, set, shape.id, topicOf(effect), answer);
+            if (edges > MOST_EDGES_BESIDE_IMAGE) {
+                remember(images, set, shape, topicOf(effect) | NUMBER, edges);
+            }
         }
-        return image;
+        return answer;
     }
 
     private int computeImage(StateSets from, int source, int effect) {
@@ -169,31 +183,41 @@ final class Images {
         return image == EMPTY ? EMPTY : labelled.convert(image, action.normalisation);
     }
 
-    private long edges(StateSets from, int source, int effect) {
-        int set = from.sets[source];
-        Shape shape = from.shapes[source];
-        long edges = recall(counts, set, shape, effect | NUMBER);
+    /** Returns 0 unless the source is counted. */
+    private long edges(ShapeMemo memo, StateSets from, int source, int effect) {
+        if (!from.counted[source]) {
+            return 0;
+        }
+        long edges = recall(memo, from.sets[source], from.shapes[source], topicOf(effect) | NUMBER);
         if (edges == UNKNOWN) {
-            edges = isIdentity(shape, effect) ? sets.size(set) : smallSets.edges(set, shape, effect);
-            if (edges == SmallSets.DECLINED) {
-                edges = actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
-            }
-            remember(counts, set, shape, effect | NUMBER, edges);
+            edges = computeEdges(from.sets[source], from.shapes[source], effect);
+            remember(memo, from.sets[source], from.shapes[source], topicOf(effect) | NUMBER, edges);
         }
         return edges;
+    }
+
+    private long computeEdges(int set, Shape shape, int effect) {
+        long edges = isIdentity(shape, effect) ? sets.size(set) : smallSets.edges(set, shape, effect);
+        return edges != SmallSets.DECLINED
+                ? edges
+                : actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
+    }
+
+    private static int topicOf(int effect) {
+        return effect + 1 << 1;
     }
 
     private static boolean isIdentity(Shape shape, int effect) {
         return effect == Effects.UNTIMED && shape.instant;
     }
 
-    private static int recall(ShapeMemo memo, int set, Shape shape, int topic) {
+    private static long recall(ShapeMemo memo, int set, Shape shape, int topic) {
         return memo.get(memo.findRecord(set, shape.id), topic);
     }
 
     private static void remember(ShapeMemo memo, int set, Shape shape, int topic, long number) {
-        if (number <= Integer.MAX_VALUE && ClockSets.isInterned(set)) {
-            memo.put(memo.findRecord(set, shape.id), set, shape.id, topic, (int) number);
+        if (ClockSets.isInterned(set)) {
+            memo.put(memo.findRecord(set, shape.id), set, shape.id, topic, number);
         }
     }
 }

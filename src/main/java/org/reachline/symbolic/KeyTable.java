@@ -20,7 +20,7 @@ public final class KeyTable {
 
     private static final int FULLEST_PERCENT_IF_SMALL = 50;
     private static final int FULLEST_PERCENT = 75;
-    private static final int FULLEST_PERCENT_IF_SHORT = 85;
+    private static final int FULLEST_PERCENT_IF_SHORT = 88;
 
     private final int words;
     private final long seed;
@@ -53,10 +53,14 @@ public final class KeyTable {
 
     /** Returns the slot of the key whose words begin at {@code at}, or the free one where it belongs. */
     public int find(int[] keys, int at, long hash) {
-        int[] table = cells;
+        return probe(cells, home(hash), keys, at);
+    }
+
+    /** Searches its cells from a slot on. */
+    int probe(int[] table, int start, int[] keys, int at) {
         int first = keys[at];
         int second = keys[at + 1];
-        int slot = home(hash);
+        int slot = start;
         while (table[slot + words] != 0
                 && ((table[slot] ^ first | table[slot + 1] ^ second) != 0
                         || !Words.restEquals(table, slot, keys, at, words))) {
@@ -84,7 +88,7 @@ public final class KeyTable {
         Words.copy(keys, at, cells, slot, words);
         setValue(slot, value);
         if (++size > mostSize) {
-            rebuild(slots + (long) (canAllDouble() ? slots : slots / 3));
+            makeRoom();
         }
     }
 
@@ -118,9 +122,17 @@ public final class KeyTable {
         rebuild(FEWEST_SLOTS + 3L * size / 2);
     }
 
-    /** Doubling moves each key less often, but leaves more room unused. */
-    private boolean canAllDouble() {
-        return memory.roomBytes() > 2 * memory.heldBytes();
+    /** Doubling moves each key less often, but leaves more room unused. So the less memory is left, the less it grows. */
+    private void makeRoom() {
+        long room = memory.roomBytes();
+        long mostIfShort = (long) slots * FULLEST_PERCENT_IF_SHORT / 100;
+        if (room >= memory.heldBytes() / 4) {
+            rebuild(slots + (long) (room > 2 * memory.heldBytes() ? slots : slots / 3));
+        } else if (size > mostIfShort) {
+            rebuild(slots + (long) slots / 4);
+        } else {
+            mostSize = (int) mostIfShort;
+        }
     }
 
     private void rebuild(long newSlots) {
@@ -144,9 +156,7 @@ public final class KeyTable {
     private int[] allocate(long newSlots) {
         int[] table = memory.newInts(newSlots * (words + 1));
         slots = (int) newSlots;
-        int percent = memory.roomBytes() < memory.heldBytes() / 8
-                ? FULLEST_PERCENT_IF_SHORT
-                : slots < SMALL_SLOTS ? FULLEST_PERCENT_IF_SMALL : FULLEST_PERCENT;
+        int percent = slots < SMALL_SLOTS ? FULLEST_PERCENT_IF_SMALL : FULLEST_PERCENT;
         mostSize = (int) (newSlots * percent / 100);
         return table;
     }

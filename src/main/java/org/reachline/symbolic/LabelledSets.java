@@ -16,6 +16,7 @@ public final class LabelledSets {
     /** A memo may take this much however few the markings are. It suffices for the counts of one group of shards. */
     private static final long SMALL_MEMO_BYTES = 2 << 20;
 
+    private static final long NEGLIGIBLE_MEMO_BYTES = 64 << 10;
     private static final long IMAGE_BYTES_PER_ROOT = 16;
     private static final long PAIR_BYTES_PER_ROOT = 4;
 
@@ -172,15 +173,20 @@ public final class LabelledSets {
         images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * rootCount));
         pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * rootCount));
         counts.adapt(SMALL_MEMO_BYTES);
-        if (!sets.wantsCollection(rootCount)) {
+        if (!sets.wantsCollection(rootCount) && !memosCrowdMemory()) {
             return false;
         }
         collect(roots);
         return true;
     }
 
+    private boolean memosCrowdMemory() {
+        long bytes = images.bytes() + counts.bytes() + pairs.bytes();
+        return bytes > NEGLIGIBLE_MEMO_BYTES && memory.roomBytes() < bytes / 2;
+    }
+
     void collect(ClockSets.Roots roots) {
-        if (memory.roomBytes() < memory.heldBytes() / 8) {
+        if (memosCrowdMemory()) {
             images.shrink();
             counts.shrink();
             pairs.shrink();

@@ -35,7 +35,6 @@ public final class Moves {
     /** How many edges each stands for, once they have been counted. */
     public long[] edges = {};
 
-    /** Is needed only until the images are known. */
     int[] effects = {};
 
     /** For each, its step among the {@link #stepCells}, or the complement of its switch's index. */
@@ -69,14 +68,15 @@ public final class Moves {
         changes[move] = change;
     }
 
-    /** Drops those that have no image. */
-    void dropEmpty() {
+    /** Takes apart the answers of {@link Images}, which its edges hold for now, and drops the moves that have no image. */
+    void unpackAnswers() {
         int kept = 0;
         for (int move = 0; move < size; move++) {
-            int image = images[move];
-            sources[kept] = sources[move];
-            changes[kept] = changes[move];
+            long answer = edges[move];
+            int image = ShapeMemo.setIn(answer);
+            set(kept, sources[move], effects[move], changes[move]);
             images[kept] = image;
+            edges[kept] = answer >>> ShapeMemo.SET_BITS;
             kept += -image >>> 31;
         }
         size = kept;

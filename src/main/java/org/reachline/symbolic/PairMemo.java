@@ -57,12 +57,16 @@ final class PairMemo {
     /** Grows, to about some bytes, whenever it has taken half as many results as it has rows. */
     void adapt(long mostBytes) {
         if (additions > cells.length / BUCKET_CELLS) {
-            long bytes = (long) cells.length * Long.BYTES;
+            long bytes = bytes();
             if (bytes < mostBytes && cells.length < MOST_CELLS && memory.roomBytes() > 8 * bytes) {
                 grow();
             }
             additions = 0;
         }
+    }
+
+    long bytes() {
+        return (long) cells.length * Long.BYTES;
     }
 
     void clear() {

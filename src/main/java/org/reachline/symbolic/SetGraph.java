@@ -160,9 +160,14 @@ public final class SetGraph {
         moves.writeTargets(from);
     }
 
-    /** Finds the {@link Moves#edges edges} of the moves of some sources, whose sets are interned. Switches out of the task are no moves. */
+    /** Finds the {@link Moves#edges edges} of the {@link StateSets#counted counted} sources, whose images have not been found. Switches out of the task are no moves. */
     public void countEdges(StateSets from, Moves moves) {
         images.countEdges(from, moves);
+    }
+
+    /** Does the same after their images have been found, for the moves that are left. */
+    public void countEdgesOfImages(StateSets from, Moves moves) {
+        images.completeEdges(from, moves);
     }
 
     /** Callers do not change the array. */

@@ -22,8 +22,15 @@ final class ShapeMemo implements ClockSets.Roots {
     /** Has no answers. */
     static final int NO_RECORD = 0;
 
-    /** In a topic: its answer is a number, and no set. A topic is positive. */
-    static final int NUMBER = 1 << 30;
+    /** In a topic: its answer is a number alone. Other answers have a set in their lowest bits. A topic is positive. */
+    static final int NUMBER = 1;
+
+    static final int SET_BITS = 31;
+
+    /** Longer answers, and topics that do not fit above them, are not remembered. */
+    static final int ANSWER_BITS = 43;
+
+    private static final long ANSWER_MASK = (1L << ANSWER_BITS) - 1;
 
     private static final int KEY = 0;
 
@@ -72,6 +79,9 @@ final class ShapeMemo implements ClockSets.Roots {
         for (int source = 0; source < from.size; source++) {
             read += cells[records[source]] + cells[records[source] + CELLS_PER_LINE];
         }
+        for (int source = 0; source < from.size; source++) {
+            read += cells[records[source] + lengthOf(records[source]) - 1];
+        }
         prefetch.use((int) read);
         for (int source = 0; source < from.size; source++) {
             records[source] = use(records[source], keyOf(from.sets[source], from.shapeIds[source]));
@@ -90,23 +100,34 @@ final class ShapeMemo implements ClockSets.Roots {
     }
 
     /** Returns the answer, which is not negative, or {@link #UNKNOWN}. */
-    int get(int record, int topic) {
+    long get(int record, int topic) {
         long row = cells[rowOf(record, topic)];
-        return row == 0 ? UNKNOWN : (int) row;
+        return row == 0 ? UNKNOWN : row & ANSWER_MASK;
+    }
+
+    static int setIn(long answer) {
+        return (int) answer & Integer.MAX_VALUE;
+    }
+
+    private static int topicIn(long row) {
+        return (int) (row >>> ANSWER_BITS);
     }
 
     /** Returns the row that has a topic, or the free one where it belongs. */
     private int rowOf(int record, int topic) {
         int mask = (int) cells[record + HEADER];
         int row = topic * 0x9E3779B9 >>> 12;
-        for (int own; (own = (int) (cells[record + ROWS + (row & mask)] >>> Integer.SIZE)) != topic && own != 0; ) {
+        for (int own; (own = topicIn(cells[record + ROWS + (row & mask)])) != topic && own != 0; ) {
             row++;
         }
         return record + ROWS + (row & mask);
     }
 
-    /** Adds an answer that the {@link #findRecord latest record} lacks, if there is room. */
-    void put(int latest, int set, int shape, int topic, int answer) {
+    /** Adds an answer to the {@link #findRecord latest record}, if there is room. */
+    void put(int latest, int set, int shape, int topic, long answer) {
+        if (topic >>> Long.SIZE - ANSWER_BITS != 0 || answer > ANSWER_MASK) {
+            return;
+        }
         int record = latest;
         int rows = (int) cells[record + HEADER] + 1;
         if (record == NO_RECORD || filled(record) >= rows - rows / FIRST_ROWS) {
@@ -119,12 +140,12 @@ final class ShapeMemo implements ClockSets.Roots {
                 addRow(record, cells[row]);
             }
         }
-        addRow(record, (long) topic << Integer.SIZE | answer);
+        addRow(record, (long) topic << ANSWER_BITS | answer);
     }
 
     private void addRow(int record, long row) {
         if (row != 0) {
-            cells[rowOf(record, (int) (row >>> Integer.SIZE))] = row;
+            cells[rowOf(record, topicIn(row))] = row;
             cells[record + HEADER] += ONE_FILLED;
         }
     }
@@ -158,6 +179,10 @@ final class ShapeMemo implements ClockSets.Roots {
         index[slot] = HashSlots.content(hash, record);
     }
 
+    long bytes() {
+        return ((long) cells.length + index.length) * Long.BYTES;
+    }
+
     /** Makes room if it is full: it grows to about some bytes, and after that forgets what has not been asked for lately. */
     void adapt(long mostBytes) {
         if (refused || used > cells.length - cells.length / 32) {
@@ -172,7 +197,7 @@ final class ShapeMemo implements ClockSets.Roots {
         }
     }
 
-    /** The sets of what has been asked for lately survive a collection, unless memory is short. */
+    /** The sets of what has been asked for lately survive a collection, if any are to. */
     void beforeCollection(boolean keepAny) {
         keepRecent(keepAny ? cells.length : 0);
     }
@@ -183,9 +208,8 @@ final class ShapeMemo implements ClockSets.Roots {
             cells[record + KEY] =
                     keyOf(keep.applyAsInt((int) (cells[record + KEY] >>> Integer.SIZE)), (int) cells[record + KEY]);
             for (int row = record + ROWS; row < record + lengthOf(record); row++) {
-                int topic = (int) (cells[row] >>> Integer.SIZE);
-                if (topic != 0 && topic < NUMBER) {
-                    cells[row] = (long) topic << Integer.SIZE | keep.applyAsInt((int) cells[row]);
+                if (cells[row] != 0 && (topicIn(cells[row]) & NUMBER) == 0) {
+                    cells[row] ^= setIn(cells[row]) ^ keep.applyAsInt(setIn(cells[row]));
                 }
             }
         }

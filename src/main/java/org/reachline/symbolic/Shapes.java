@@ -47,6 +47,7 @@ final class Shapes {
     private final int[] instantMask;
 
     private final int[] flags = new int[StateSets.CAPACITY];
+    private final KeySearches searches = new KeySearches();
     private int[] keys = {};
 
     /** Some timed places and spontaneous transitions of one field. */
@@ -115,10 +116,15 @@ final class Shapes {
             normalise(columns[word], word, count);
         }
         for (int position = 0; position < count; position++) {
-            int slot = ids.find(keys, position * words);
+            searches.set(position, ids, Words.hash(keys, position * words, words));
+        }
+        searches.fetch(count);
+        for (int position = 0; position < count; position++) {
+            int slot = searches.find(position, ids, keys, position * words);
             int id = ids.value(slot);
             from.shapeIds[members[position]] = id != 0 ? id : add(slot, position * words);
         }
+        searches.end(count);
         for (int position = 0; position < count; position++) {
             Shape shape = shapes.get(from.shapeIds[members[position]] - 1);
             from.shapes[members[position]] = shape;

@@ -51,6 +51,11 @@ public final class StandstillFinder {
         moves = graph.newMoves();
     }
 
+    /** A quick test that holds if a source has a state for which {@link #find} has work to do. */
+    public boolean mayFind(StateSets from, int source) {
+        return isUrgent(from, source) || graph.anyRestingWithEdge(from, source, from.sets[source]);
+    }
+
     /** Returns a state of a source, whose moves have been found, that is a standstill. */
     public Optional<State> find(StateSets from, int source) {
         if (isUrgent(from, source)) {

@@ -21,6 +21,9 @@ public final class StateSets {
     public final int words;
     public int size;
 
+    /** Whether the edges of each are wanted. The caller sets these after the moves have been found. */
+    public final boolean[] counted;
+
     // These are known once their moves have been found.
     final Shape[] shapes;
     final int[] shapeIds;
@@ -38,6 +41,7 @@ public final class StateSets {
         this.words = words;
         markings = new int[capacity * words];
         sets = new int[capacity];
+        counted = new boolean[capacity];
         shapes = new Shape[capacity];
         shapeIds = new int[capacity];
         clockHashes = new int[capacity];
@@ -60,6 +64,7 @@ public final class StateSets {
     /** Begins to find moves anew. */
     void forgetMoves() {
         Arrays.fill(openSwitches, 0, size, 0);
+        Arrays.fill(counted, 0, size, false);
         Arrays.fill(exits, 0, size, 0);
         Arrays.fill(moments, 0, size, Sets.EMPTY);
     }

@@ -5,6 +5,7 @@ import static org.reachline.clocks.Sets.EMPTY;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,14 +25,15 @@ import org.reachline.task.Share;
 import org.reachline.task.Task;
 
 /**
- * A plain search of a {@link SetGraph}, in batches of random sizes. Between them it collects the sets and clears the tables at
- * random, which a real search does only once it is large.
+ * A plain search of a {@link SetGraph}, in batches of random sizes. Between them it collects the sets, clears the tables and
+ * starves the memos at random, which a real search does only once it is large.
  */
 final class DisturbedSearch {
     private static final int MOST_AT_ONCE = 100;
 
     private final MarkingCodec codec;
     private final SplittableRandom random;
+    private final boolean tinyMemos;
     private final SetGraph graph;
     private final LabelledSets sets;
     private final StateSets sources;
@@ -52,10 +54,11 @@ final class DisturbedSearch {
         boolean switchOnly;
     }
 
-    private DisturbedSearch(MarkingCodec codec, long seed, long memoryBytes) {
+    private DisturbedSearch(MarkingCodec codec, long seed) {
         this.codec = codec;
         random = new SplittableRandom(seed);
-        graph = new SetGraph(codec, new MemoryAccount(new MemoryPool(memoryBytes)));
+        tinyMemos = random.nextBoolean();
+        graph = new SetGraph(codec, new MemoryAccount(new MemoryPool(256 << 20)));
         sets = graph.sets();
         sources = graph.newSources(MOST_AT_ONCE);
         moves = graph.newMoves();
@@ -65,12 +68,12 @@ final class DisturbedSearch {
                 .toList();
     }
 
-    static Answer answer(Task task, long seed, long memoryBytes) {
+    static Answer answer(Task task, long seed) {
         Nets nets = new Nets(task);
         MarkingCodec codec = new MarkingCodec(nets, 0);
         while (true) {
             try {
-                return new DisturbedSearch(codec, seed, memoryBytes).run();
+                return new DisturbedSearch(codec, seed).run();
             } catch (OutgrownException _) {
                 codec = new MarkingCodec(nets, codec.nextGenerosity());
             }
@@ -97,7 +100,17 @@ final class DisturbedSearch {
         switch (random.nextInt(12)) {
             case 0 -> sets.collect(roots);
             case 1 -> graph.clearTables();
-            default -> sets.collectIfDue(visited.size(), roots);
+            case 2 -> {
+                sets.images.shrink();
+                sets.counts.shrink();
+            }
+            default -> {}
+        }
+        if (tinyMemos) {
+            sets.images.adapt(0);
+            sets.counts.adapt(0);
+        } else {
+            sets.collectIfDue(visited.size(), roots);
         }
     }
 
@@ -119,17 +132,29 @@ final class DisturbedSearch {
         for (int source = 0; source < sources.size; source++) {
             countStates(source);
         }
-        graph.countEdges(sources, moves);
+        Arrays.fill(sources.counted, true);
+        if (random.nextBoolean()) {
+            graph.countEdges(sources, moves);
+            addEdges();
+            Arrays.fill(sources.counted, random.nextBoolean());
+            graph.findImages(sources, moves);
+        } else {
+            graph.findImages(sources, moves);
+            graph.countEdgesOfImages(sources, moves);
+            addEdges();
+        }
+        for (int move = 0; move < moves.size; move++) {
+            offer(moves.targets, move * sources.words, moves.images[move]);
+        }
+    }
+
+    private void addEdges() {
         for (int move = 0; move < moves.size; move++) {
             Counts own = counts.get(sources.configuration(moves.sources[move]));
             own.edges += moves.edges[move];
             if (moves.edges[move] > 0 && moves.step(move) != Moves.SWITCH) {
                 IntStream.of(graph.transitionsOf(moves.step(move))).forEach(own.fired::set);
             }
-        }
-        graph.findImages(sources, moves);
-        for (int move = 0; move < moves.size; move++) {
-            offer(moves.targets, move * sources.words, moves.images[move]);
         }
     }
 

@@ -24,14 +24,13 @@ import org.reachline.testing.RandomModels;
 
 /** Holds a {@link DisturbedSearch} to the interpreter, on models that reach the rare ways of packed markings. */
 class SetGraphTest {
-    private static final long AMPLE_BYTES = 256 << 20;
     private static final int STATE_LIMIT = 5_000;
 
     @Test
     void denseModelsSurviveCollectionsAndClearedTables() {
         seeds(5).forEach(seed -> {
             DenseModels.Sample sample = DenseModels.sampleOfWholeLanguage(seed);
-            assertAgrees(sample.task(), sample.expected(), seed, AMPLE_BYTES);
+            assertAgrees(sample.task(), sample.expected(), seed);
         });
     }
 
@@ -39,7 +38,7 @@ class SetGraphTest {
     void largerModelsSurviveThemToo() {
         seeds(1).forEach(seed -> {
             Task task = RandomModels.task(seed);
-            assertAgrees(task, PlainExplorer.explore(task), seed, AMPLE_BYTES);
+            assertAgrees(task, PlainExplorer.explore(task), seed);
         });
     }
 
@@ -73,7 +72,7 @@ class SetGraphTest {
     @CsvSource({"715827883, 3", "2147483647, 2", "3000000, 1000"})
     void aPlaceThatOverflowsAnIntHasNoVerdict(int weight, int strokes) {
         Task task = Task.of(Models.parse(tank(weight, strokes)));
-        assertThatThrownBy(() -> DisturbedSearch.answer(task, weight, AMPLE_BYTES))
+        assertThatThrownBy(() -> DisturbedSearch.answer(task, weight))
                 .isInstanceOf(NoVerdictException.class)
                 .hasMessageContaining("tank.level");
     }
@@ -90,12 +89,11 @@ class SetGraphTest {
     private static long check(String text, long seed) {
         Task task = Task.of(Models.parse(text));
         Optional<Outcome> expected = PlainExplorer.tryExplore(task, STATE_LIMIT);
-        return expected.map(outcome -> assertAgrees(task, outcome, seed, AMPLE_BYTES))
-                .orElse(-1);
+        return expected.map(outcome -> assertAgrees(task, outcome, seed)).orElse(-1);
     }
 
-    private static int assertAgrees(Task task, Outcome expected, long seed, long memoryBytes) {
-        DisturbedSearch.Answer answer = DisturbedSearch.answer(task, seed, memoryBytes);
+    private static int assertAgrees(Task task, Outcome expected, long seed) {
+        DisturbedSearch.Answer answer = DisturbedSearch.answer(task, seed);
         assertThat(answer.shares()).as("seed " + seed).isEqualTo(expected.shares());
         assertThat(answer.goals())
                 .as("seed " + seed)

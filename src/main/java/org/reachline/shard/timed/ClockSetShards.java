@@ -25,7 +25,7 @@ import org.reachline.task.MemoryAccount;
  * One owner's markings, and the path of each set through it: offered to its marking, reduced to what is new, expanded,
  * and offered again, here or by a batch to another owner.
  *
- * <p>Adding a set twice changes nothing, so states and edges are counted once, at the end.
+ * <p>Adding a set twice changes nothing, so each state is new, and can be counted, just once. See {@link CountingPlan}.
  */
 final class ClockSetShards implements Shards {
     /** Work is counted in words of new nodes. A visit and a move cost about this much besides. */
@@ -47,7 +47,7 @@ final class ClockSetShards implements Shards {
     private final GoalWatch goals;
     private final GrowthWatch growth;
     private final ThinSets thin;
-    private final EdgeCensus census;
+    private final CountingPlan counting;
     private final MarkingLister lister;
     private final WorkMeter meter = new WorkMeter();
     private final int[] shards = new int[StateSets.CAPACITY];
@@ -62,14 +62,14 @@ final class ClockSetShards implements Shards {
         this.memory = memory;
         graph = new SetGraph(codec, memory);
         diagrams = graph.sets().diagrams();
-        store = new MarkingStore(graph, seed, memory);
-        router = new Router(graph, store, portions.batchBytes(), memory);
         sources = graph.newSources(StateSets.CAPACITY);
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
+        counting = new CountingPlan(graph, goals, memory);
+        store = new MarkingStore(graph, seed, counting, memory);
+        router = new Router(graph, store, portions.batchBytes(), memory);
         growth = new GrowthWatch(graph);
         thin = new ThinSets(graph, store, router, memory, portions.work());
-        census = new EdgeCensus(graph);
         lister = new MarkingLister(graph);
         roots = keep -> {
             store.update(keep);
@@ -92,6 +92,7 @@ final class ClockSetShards implements Shards {
     public void absorb(byte[] batch) {
         collectIfDue();
         router.absorb(batch);
+        counting.countRestored(sources, moves);
     }
 
     @Override
@@ -125,12 +126,17 @@ final class ClockSetShards implements Shards {
             growth.see(sources, firstVisits.getInt(0));
         }
         graph.findMoves(sources, moves);
-        goals.seekDeadlocks();
         boolean asSets = !thin.expand(sources);
         if (asSets) {
+            boolean counts = counting.chooseEarly(sources);
             graph.findImages(sources, moves);
+            if (counts) {
+                counting.countExpanded(sources, moves, store);
+            }
             router.route(sources, moves);
         }
+        goals.seekDeadlocks();
+        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count, store);
         long work = adapt(count, diagrams.work() - before);
         if (asSets) {
             thin.record(sources, work);
@@ -187,8 +193,11 @@ final class ClockSetShards implements Shards {
 
     @Override
     public Optional<List<Tally>> countSome() {
-        StoreCursor cursor = uncounted == null ? new StoreCursor(store) : uncounted;
-        uncounted = cursor;
+        if (uncounted == null) {
+            counting.beginEnd(store);
+            uncounted = new StoreCursor(store, group -> lister.isListing() || !counting.isSkipped(group));
+        }
+        StoreCursor cursor = uncounted;
         for (long work = 0; work < portions.work(); ) {
             collectIfDue();
             sources.size = 0;
@@ -196,18 +205,21 @@ final class ClockSetShards implements Shards {
                 sources.add(cursor.markings, cursor.at, cursor.visited);
             }
             if (sources.size == 0) {
-                return Optional.of(census.tallies());
+                return Optional.of(counting.tallies(store));
             }
             work += countSources();
         }
         return Optional.empty();
     }
 
-    /** Returns the work. */
+    /** Returns the work. Groups that were counted during the search come here only to be listed. */
     private long countSources() {
         long before = diagrams.work();
         graph.findMoves(sources, moves);
-        census.add(sources, moves);
+        diagrams.prefetch(sources.sets, sources.size);
+        if (counting.choose(sources)) {
+            counting.count(sources, moves);
+        }
         for (int index = 0; index < sources.size; index++) {
             lister.add(sources, index, goals.seekStandstill(index));
         }

@@ -1,6 +1,6 @@
 package org.reachline.shard.timed;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -10,62 +10,105 @@ import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
 
-/** Adds up the states and edges of finished markings. One thread uses it at a time. */
+/**
+ * Adds up the states and edges of each group of shards. One thread uses it at a time.
+ *
+ * <p>It is shown each visited state at most once, and a group's sums begin anew when a marking leaves it. So a group is
+ * <i>complete</i> just if it has counted as many states as the store holds. Whatever it was not shown during the search only
+ * makes their group incomplete, and such a group is counted from the beginning at the end.
+ */
 final class EdgeCensus {
     private final SetGraph graph;
-    private final long[] states;
 
-    /** For each configuration, by the number of the {@link Moves#step step}. */
+    /** For each configuration, by group. They are empty until it has a state. */
+    private final long[][] states;
+
     private final long[][] edges;
+    private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
+
+    /** For each configuration, by the number of the {@link Moves#step step}. These stay true wherever the states go. */
+    private final boolean[][] firedSteps;
 
     private final boolean[] switchOnly;
 
     EdgeCensus(SetGraph graph) {
         this.graph = graph;
         int configurations = graph.codec().nets().size();
-        states = new long[configurations];
-        edges = new long[configurations][1];
+        states = new long[configurations][0];
+        edges = new long[configurations][0];
+        firedSteps = new boolean[configurations][0];
         switchOnly = new boolean[configurations];
     }
 
-    /** Counts all the states of some markings, which have these moves. */
-    void add(StateSets finished, Moves moves) {
-        graph.sets().diagrams().prefetch(finished.sets, finished.size);
-        for (int index = 0; index < finished.size; index++) {
-            int configuration = finished.configuration(index);
-            long size = graph.sets().diagrams().size(finished.sets[index]);
-            states[configuration] = Math.addExact(states[configuration], size);
-            add(configuration, Moves.SWITCH, Math.multiplyExact(size, finished.exits(index)));
-            switchOnly[configuration] =
-                    switchOnly[configuration] || graph.anyOnlySwitching(finished, index, finished.sets[index]);
+    /** Returns how many states of a group it has counted. */
+    long statesOf(int group) {
+        return statesOfGroup[group];
+    }
+
+    /** Begins a group anew. */
+    void forget(int group) {
+        for (int configuration = 0; statesOfGroup[group] > 0 && configuration < states.length; configuration++) {
+            if (states[configuration].length > 0) {
+                states[configuration][group] = 0;
+                edges[configuration][group] = 0;
+            }
         }
-        graph.countEdges(finished, moves);
+        statesOfGroup[group] = 0;
+    }
+
+    /** Adds the {@link StateSets#counted counted} sources, which lie in these groups. The moves' edges have been found. */
+    void add(StateSets sources, int[] groups, Moves moves) {
+        for (int source = 0; source < sources.size; source++) {
+            if (sources.counted[source]) {
+                addStates(sources, source, groups[source]);
+            }
+        }
         for (int move = 0; move < moves.size; move++) {
-            add(finished.configuration(moves.sources[move]), moves.step(move), moves.edges[move]);
+            int source = moves.sources[move];
+            if (sources.counted[source]) {
+                addEdges(sources.configuration(source), groups[source], moves.step(move), moves.edges[move]);
+            }
         }
     }
 
-    private void add(int configuration, int step, long count) {
-        if (step >= edges[configuration].length) {
-            edges[configuration] = LongArrays.grow(edges[configuration], step + 1);
+    private void addStates(StateSets sources, int source, int group) {
+        int configuration = sources.configuration(source);
+        if (states[configuration].length == 0) {
+            states[configuration] = new long[ShardFunction.GROUPS];
+            edges[configuration] = new long[ShardFunction.GROUPS];
         }
-        edges[configuration][step] = Math.addExact(edges[configuration][step], count);
+        long size = graph.sets().diagrams().size(sources.sets[source]);
+        statesOfGroup[group] = Math.addExact(statesOfGroup[group], size);
+        states[configuration][group] += size;
+        if (sources.exits(source) > 0) {
+            addEdges(configuration, group, Moves.SWITCH, Math.multiplyExact(size, sources.exits(source)));
+        }
+        switchOnly[configuration] =
+                switchOnly[configuration] || graph.anyOnlySwitching(sources, source, sources.sets[source]);
+    }
+
+    private void addEdges(int configuration, int group, int step, long count) {
+        edges[configuration][group] = Math.addExact(edges[configuration][group], count);
+        if (step >= firedSteps[configuration].length) {
+            firedSteps[configuration] = BooleanArrays.grow(firedSteps[configuration], step + 1);
+        }
+        firedSteps[configuration][step] |= count > 0;
     }
 
     List<Tally> tallies() {
         return IntStream.range(0, states.length)
-                .mapToObj(index -> new Tally(
-                        states[index],
-                        Arrays.stream(edges[index]).reduce(0, Math::addExact),
-                        fired(index),
-                        switchOnly[index]))
+                .mapToObj(index -> new Tally(sum(states[index]), sum(edges[index]), fired(index), switchOnly[index]))
                 .toList();
+    }
+
+    private static long sum(long[] numbers) {
+        return Arrays.stream(numbers).reduce(0, Math::addExact);
     }
 
     private long[] fired(int configuration) {
         BitSet fired = new BitSet();
-        IntStream.range(0, edges[configuration].length)
-                .filter(step -> step != Moves.SWITCH && edges[configuration][step] > 0)
+        IntStream.range(0, firedSteps[configuration].length)
+                .filter(step -> step != Moves.SWITCH && firedSteps[configuration][step])
                 .flatMap(step -> Arrays.stream(graph.transitionsOf(step)))
                 .forEach(fired::set);
         return fired.toLongArray();

@@ -47,6 +47,11 @@ final class GoalWatch {
         }
     }
 
+    /** Is false only if {@link #seekStandstill} would find none among a source's states, whatever others its marking has. */
+    boolean mayHaveStandstill(int source) {
+        return graph.codec().nets().task().seeksStandstill() && standstills.mayFind(states, source);
+    }
+
     /** Returns whether it has sighted one in a source, whose moves have been found. */
     boolean seekStandstill(int source) {
         int configuration = states.configuration(source);

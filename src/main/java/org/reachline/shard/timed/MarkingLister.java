@@ -38,6 +38,10 @@ final class MarkingLister {
         next = markings > mostBytes / LEAST_BYTES_PER_MARKING ? null : new MarkingList.Builder(mostPlaces);
     }
 
+    boolean isListing() {
+        return next != null;
+    }
+
     /** Takes all the states of a source, whose moves have been found. */
     void add(StateSets states, int source, boolean standstill) {
         MarkingList.Builder list = next;

@@ -10,11 +10,11 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Prefetch;
+import org.reachline.symbolic.KeySearches;
 import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
-import org.reachline.symbolic.TablePrefetch;
 import org.reachline.symbolic.UnionBatch;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
@@ -40,13 +40,15 @@ final class MarkingStore implements ClockSets.Roots {
     private final long seed;
     private final MemoryAccount memory;
     private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
-    private final TablePrefetch prefetch = new TablePrefetch();
+    private final KeySearches searches = new KeySearches();
     private final long[] states;
+    private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
+    private final Watcher watcher;
     private long size;
 
     // These are by the position of a marking among those that are handled together.
-    private final long[] hashes = new long[Prefetch.AT_ONCE];
     private final int[] slots = new int[Prefetch.AT_ONCE];
+    private final int[] freshShards = new int[Prefetch.AT_ONCE];
     private final int[] known = new int[Prefetch.AT_ONCE];
     private final int[] offered = new int[Prefetch.AT_ONCE];
 
@@ -56,7 +58,15 @@ final class MarkingStore implements ClockSets.Roots {
         void accept(int[] markings, int at, int shard, int visited, int pending);
     }
 
-    MarkingStore(SetGraph graph, long seed, MemoryAccount memory) {
+    /** Is told of the visited states that come and go otherwise than by being visited here. */
+    interface Watcher {
+        void restored(int[] markings, int at, int shard, int visited);
+
+        void left(int group);
+    }
+
+    MarkingStore(SetGraph graph, long seed, Watcher watcher, MemoryAccount memory) {
+        this.watcher = watcher;
         this.seed = HashCommon.mix(seed + 1);
         this.memory = memory;
         codec = graph.codec();
@@ -76,6 +86,11 @@ final class MarkingStore implements ClockSets.Roots {
         return states.clone();
     }
 
+    /** Returns the visited states of a group. */
+    long statesOf(int group) {
+        return statesOfGroup[group];
+    }
+
     /** Returns null if the group has no markings. */
     @Nullable
     KeyTable table(int group) {
@@ -85,15 +100,15 @@ final class MarkingStore implements ClockSets.Roots {
     /** Adds to the pending sets of some markings. */
     void offer(Offers offers) {
         for (int index = 0; index < offers.size; index++) {
-            prefetch.set(index, tableOf(offers.shards[index]), offers.hashes[index]);
+            searches.set(index, tableOf(offers.shards[index]), offers.hashes[index]);
         }
-        prefetch.fetch(offers.size);
+        searches.fetch(offers.size);
         int waiting = 0;
         for (int index = 0; index < offers.size; index++) {
             int at = offers.starts[index];
             int set = offers.sets[index];
             KeyTable table = tableOf(offers.shards[index]);
-            int slot = table.find(offers.markings, at, offers.hashes[index]);
+            int slot = searches.find(index, table, offers.markings, at);
             int value = table.value(slot);
             if ((value & ~QUEUED) == set) {
                 continue;
@@ -114,6 +129,7 @@ final class MarkingStore implements ClockSets.Roots {
             }
         }
         unite(offers, waiting);
+        searches.end(offers.size);
         offers.size = 0;
     }
 
@@ -123,12 +139,12 @@ final class MarkingStore implements ClockSets.Roots {
         for (int position = 0; position < count; position++) {
             int index = slots[position];
             KeyTable table = tableOf(offers.shards[index]);
-            int slot = table.find(offers.markings, offers.starts[index], offers.hashes[index]);
+            int slot = searches.find(index, table, offers.markings, offers.starts[index]);
             table.setValue(slot, unions.union(table.value(slot) & ~QUEUED, offered[position], index) | QUEUED);
         }
         unions.finish((index, pending) -> {
             KeyTable table = tableOf(offers.shards[index]);
-            table.setValue(table.find(offers.markings, offers.starts[index], offers.hashes[index]), pending | QUEUED);
+            table.setValue(searches.find(index, table, offers.markings, offers.starts[index]), pending | QUEUED);
         });
     }
 
@@ -139,7 +155,8 @@ final class MarkingStore implements ClockSets.Roots {
         checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
         table.add(slot, markings, at, visited);
         size++;
-        count(markings, at, sets.diagrams().size(visited));
+        count(markings, at, shard, sets.diagrams().size(visited));
+        watcher.restored(markings, at, shard, visited);
     }
 
     /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
@@ -157,6 +174,7 @@ final class MarkingStore implements ClockSets.Roots {
         count(
                 marking,
                 0,
+                shardOf(marking),
                 sets.diagrams().size(table.value(slot)) - sets.diagrams().size(before));
     }
 
@@ -174,17 +192,17 @@ final class MarkingStore implements ClockSets.Roots {
         RecordQueue queue = frontier.ready;
         for (int index = 0; index < count; index++) {
             int record = queue.get(index);
-            hashes[index] = codec.hash(queue.cells, record);
             known[index] = queue.first(record);
             shards[index] = queue.second(record);
-            prefetch.set(index, tableOf(shards[index]), hashes[index]);
+            searches.set(index, tableOf(shards[index]), codec.hash(queue.cells, record));
         }
-        prefetch.fetch(count);
+        searches.fetch(count);
         for (int index = 0; index < count; index++) {
             KeyTable table = tableOf(shards[index]);
-            slots[index] = table.find(queue.cells, queue.get(index), hashes[index]);
+            slots[index] = searches.find(index, table, queue.cells, queue.get(index));
             offered[index] = table.value(slots[index]) & ~QUEUED;
         }
+        searches.end(count);
         sets.addAll(known, offered, count);
         fresh.size = 0;
         firstVisits.clear();
@@ -195,12 +213,17 @@ final class MarkingStore implements ClockSets.Roots {
                 firstVisits.add(fresh.size);
             }
             if (offered[index] != EMPTY) {
+                freshShards[fresh.size] = shards[index];
                 fresh.add(queue.cells, record, offered[index]);
             }
         }
         sets.diagrams().prefetch(fresh.sets, fresh.size);
         for (int index = 0; index < fresh.size; index++) {
-            count(fresh.markings, index * words, sets.diagrams().size(fresh.sets[index]));
+            count(
+                    fresh.markings,
+                    index * words,
+                    freshShards[index],
+                    sets.diagrams().size(fresh.sets[index]));
         }
     }
 
@@ -256,11 +279,13 @@ final class MarkingStore implements ClockSets.Roots {
     }
 
     private void leave(int[] markings, int at, int shard, int visited, int pending, Visitor leaving) {
-        count(markings, at, -sets.diagrams().size(visited));
+        watcher.left(ShardFunction.groupOf(shard));
+        count(markings, at, shard, -sets.diagrams().size(visited));
         leaving.accept(markings, at, shard, visited, pending);
     }
 
-    private void count(int[] markings, int at, long gained) {
+    private void count(int[] markings, int at, int shard, long gained) {
+        statesOfGroup[ShardFunction.groupOf(shard)] += gained;
         int configuration = codec.configurationOf(markings, at);
         states[configuration] = Math.addExact(states[configuration], gained);
     }

@@ -16,7 +16,11 @@ final class ShardFunction {
 
     /** Takes the hashes that a {@link org.reachline.symbolic.marking.MarkingCodec} gives. */
     static int shardOf(int clockHash, long hash) {
-        return shardIn(HashCommon.mix(clockHash) & GROUPS - 1, hash);
+        return shardIn(groupOfClocks(clockHash), hash);
+    }
+
+    static int groupOfClocks(int clockHash) {
+        return HashCommon.mix(clockHash) & GROUPS - 1;
     }
 
     static int shardIn(int group, long hash) {

@@ -4,12 +4,14 @@ import static org.reachline.clocks.Sets.EMPTY;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.reachline.symbolic.KeyTable;
 
 /** Goes through all the markings of a store, which gains and loses none meanwhile. One thread uses it at a time. */
 final class StoreCursor {
     private final MarkingStore store;
     private final List<RecordQueue> queuesLeft;
+    private final IntPredicate wanted;
     private int group;
     private int slot;
     private int index;
@@ -21,6 +23,12 @@ final class StoreCursor {
     int pending;
 
     StoreCursor(MarkingStore store) {
+        this(store, _ -> true);
+    }
+
+    /** Leaves a group as soon as it is not wanted, but for its markings that have pending states. */
+    StoreCursor(MarkingStore store, IntPredicate wanted) {
+        this.wanted = wanted;
         this.store = store;
         queuesLeft = new ArrayList<>(store.frontier.queues());
     }
@@ -29,7 +37,7 @@ final class StoreCursor {
     boolean advance() {
         for (; group < ShardFunction.GROUPS; group++, slot = 0) {
             KeyTable table = store.table(group);
-            while (table != null && (slot = table.nextFrom(slot)) < table.cells.length) {
+            while (table != null && wanted.test(group) && (slot = table.nextFrom(slot)) < table.cells.length) {
                 markings = table.cells;
                 at = slot;
                 slot = table.after(slot);

@@ -1,0 +1,142 @@
+package org.reachline.shard.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.graph.Tally;
+import org.reachline.shard.Portions;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+/** One model with thousands of markings and of sets, against the interpreter. */
+class ClockSetShardsTest {
+    private static final Task LOOP = Task.of(Models.parse("""
+            module Station(free, loaded, lo, hi) {
+              input condition ahead
+              input event in_good, in_bad
+              output event out_good = send_good
+              output event out_bad = send_bad
+              output condition clear = vacant
+              place vacant = free, working, leaving = loaded, good = loaded, bad
+              transition get_good : vacant -> working + good on in_good
+              transition get_bad : vacant -> working + bad on in_bad
+              transition finish : working[lo, hi] -> leaving
+              transition spoil : working[hi, hi] + good -> leaving + bad
+              transition mend : working[lo, lo] + bad -> leaving + good
+              transition send_good : leaving + good -> vacant when ahead
+              transition send_bad : leaving + bad -> vacant when ahead }
+            configuration Loop {
+              instance s0 : Station(0, 1, 3, 7) instance s1 : Station(0, 1, 4, 6) instance s2 : Station(0, 1, 2, 8)
+              instance s3 : Station(1, 0, 5, 7) instance s4 : Station(0, 1, 3, 6) instance s5 : Station(1, 0, 4, 9)
+              instance s6 : Station(1, 0, 2, 5)
+              %s }""".formatted(wires(7))));
+
+    private static final long AMPLE_BYTES = 256 << 20;
+    private static List<Long> expected;
+
+    @BeforeAll
+    static void interpret() {
+        Share share = PlainExplorer.explore(LOOP, 1_000_000).shares().getFirst();
+        expected = List.of(share.states().longValue(), share.edges().longValue());
+    }
+
+    /** The first limits that suffice leave the memos no room to grow, and have the sets collected again and again. */
+    @Test
+    void tooLittleMemoryGivesNoVerdictAndJustEnoughGivesTheRightOne() {
+        int refusals = 0;
+        long bytes = 1 << 20;
+        for (int answers = 0; answers < 3; bytes += bytes / 6) {
+            try (Shards shards = newOwner(bytes, 1, 0)) {
+                shards.addEntries();
+                while (shards.expand()) {}
+                assertThat(count(List.of(shards))).isEqualTo(expected);
+                answers++;
+            } catch (NoVerdictException refusal) {
+                assertThat(refusal).hasMessageContaining("out of memory");
+                refusals++;
+            }
+        }
+        assertThat(refusals).isPositive();
+    }
+
+    /** Groups are counted as they are expanded, as they arrive, or at the end, depending on when and how they move. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5, 20, 60, 1_000_000})
+    void everyStateIsCountedOnceWheneverItsShardMoves(int turnsBeforeMove) {
+        List<Shards> owners =
+                List.of(newOwner(AMPLE_BYTES, 1, 0), newOwner(AMPLE_BYTES, 1, -1), newOwner(AMPLE_BYTES, 1, -1));
+        owners.getFirst().addEntries();
+        for (int ownerCount : new int[] {3, 2, 3}) {
+            for (int turn = 0; turn < turnsBeforeMove && takeTurn(owners); turn++) {}
+            for (int self = 0; self < owners.size(); self++) {
+                owners.get(self).assign(ShardMap.even(new byte[0], ownerCount), self < ownerCount ? self : -1);
+            }
+            deliverAll(owners);
+        }
+        while (takeTurn(owners)) {}
+        assertThat(count(owners)).isEqualTo(expected);
+        owners.forEach(Shards::close);
+    }
+
+    private static Shards newOwner(long bytes, int ownerCount, int self) {
+        Shards shards = new ClockSetSpace(LOOP, new Portions(1 << 11, 1 << 12))
+                .newShards(new byte[0], new MemoryPool(bytes), bytes + self);
+        shards.assign(ShardMap.even(new byte[0], ownerCount), self);
+        return shards;
+    }
+
+    private static boolean takeTurn(List<Shards> owners) {
+        boolean any = false;
+        for (Shards owner : owners) {
+            any |= owner.expand();
+        }
+        deliverAll(owners);
+        return any;
+    }
+
+    private static void deliverAll(List<Shards> owners) {
+        List<Runnable> deliveries = new ArrayList<>();
+        for (Shards owner : owners) {
+            while (owner.hasOutgoing()) {
+                owner.drain((receiver, batch) ->
+                        deliveries.add(() -> owners.get(receiver).absorb(batch)));
+            }
+        }
+        deliveries.forEach(Runnable::run);
+    }
+
+    private static List<Long> count(List<Shards> owners) {
+        List<Tally> all = new ArrayList<>();
+        for (Shards owner : owners) {
+            Optional<List<Tally>> tallies;
+            do {
+                tallies = owner.countSome();
+            } while (tallies.isEmpty());
+            all.addAll(tallies.get());
+        }
+        Tally sum = all.stream().reduce(Tally::plus).orElseThrow();
+        return List.of(sum.states(), sum.edges());
+    }
+
+    private static String wires(int stations) {
+        StringBuilder wires = new StringBuilder();
+        for (int station = 0; station < stations; station++) {
+            wires.append(
+                    "connect s%1$d.out_good -> s%2$d.in_good connect s%1$d.out_bad -> s%2$d.in_bad connect s%2$d.clear -> s%1$d.ahead\n"
+                            .formatted(station, (station + 1) % stations));
+        }
+        return wires.toString();
+    }
+}

@@ -73,7 +73,7 @@ final class NodeCommand implements Callable<Integer> {
         HeapWatch.start(ExitCode.NO_VERDICT);
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
-                var _ = warms ? WarmUp.start(data.resolve("warm-up"), node::idle) : null) {
+                var _ = warms ? WarmUp.start(data.resolve("warm-up"), config.memoryBytes(), node::idle) : null) {
             log.info(
                     "{} listens on {}:{}, with {} threads and {} MiB",
                     self.name(),

@@ -36,4 +36,7 @@ public interface Heap {
 
     /** Gives the machine back what it does not need. That may pause the process. */
     void shrink();
+
+    /** Says that no engine holds anything, so that a collection would be short, and spare the next task a long one. */
+    default void tidy() {}
 }

@@ -59,6 +59,8 @@ public final class MemoryPool {
                 && heap.takenBytes() - OVERHEAD_BYTES > limitBytes) {
             // A heap with far more room than the pool would rather grow than collect the tables that were dropped.
             shrinkHeap();
+        } else if (usedBytes == 0) {
+            heap.tidy();
         }
         usedBytes += bytes;
     }

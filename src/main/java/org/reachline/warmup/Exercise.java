@@ -2,11 +2,17 @@ package org.reachline.warmup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.reachline.task.CheckOptions;
 
-/** Some models, and how to check them. */
-record Exercise(Models models, CheckOptions options) {
+/** Some models, how to check them, and after how long to give them up. */
+record Exercise(Models models, CheckOptions options, Duration allowance) {
+    /** The driver has a node of its own if the tasks need only one. */
+    int nodes() {
+        return Math.max(2, options.spread());
+    }
+
     /** Makes the models only when their turn comes. */
     interface Models {
         /** Takes a folder that does not exist yet, and returns the files to check. */

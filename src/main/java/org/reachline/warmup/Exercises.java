@@ -1,64 +1,68 @@
 package org.reachline.warmup;
 
-import java.util.ArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.reachline.generate.Generator;
 import org.reachline.generate.family.Family;
 import org.reachline.generate.night.NightManifest;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.CheckOptions.Method;
 
 /**
- * What a node practises. The compiler leaves out the branches that it has not seen taken, and starts again when one is,
- * so many small models of all kinds serve better than one large one.
+ * What a node practises, the most needed first. The compiler leaves out the branches that it has not seen taken, and
+ * starts again when one is, so many models of all kinds serve better than one large one.
+ *
+ * <p>A group keeps its owners only on a wide search, and tables grow and are collected only in a long one. So some lines
+ * are too large to finish. The allowances add up to 40 s.
  */
 final class Exercises {
-    private static final int NIGHTS = 2;
-    private static final int REVISIONS = 8;
-    private static final long NIGHT_STATES = 100_000;
+    /** The fewest nodes whose batches take more than one hop. */
+    private static final int RELAYING_NODES = 7;
 
-    /** The code that runs once for each message is compiled only after some ten thousand of them. */
-    private static final int EXPLORED_LINES = 24;
-
-    private static final long EXPLORED_STATES = 400_000;
+    private static final int REVISIONS = 10;
+    private static final long NIGHT_STATES = 3_000;
     private static final long CHECKPOINT_MILLIS = 500;
-
-    static final CheckOptions EXPLORE = new CheckOptions(
-            false,
-            CheckOptions.Method.AUTO,
-            PracticeGroup.NODES,
-            CheckOptions.DEFAULT.maxStates(),
-            false,
-            CHECKPOINT_MILLIS);
-
-    private static final List<RingNet> NETS = List.of(new RingNet(4, 4, 3), new RingNet(11, 3, 1));
-    private static final List<Family> FAMILIES = List.of(Family.values());
 
     private Exercises() {}
 
-    /** Nights come first: every job needs their code, and it would crowd exploration's out of the compiler's queue. */
     static List<Exercise> all() {
-        List<Exercise> exercises = new ArrayList<>();
-        IntStream.range(0, NIGHTS).mapToObj(Exercises::night).forEach(exercises::add);
-        NETS.forEach(net -> exercises.add(new Exercise(net, EXPLORE)));
-        IntStream.range(0, EXPLORED_LINES).mapToObj(Exercises::line).forEach(exercises::add);
-        return exercises;
+        return List.of(
+                // The first two load most classes.
+                exercise(line(Family.FIFO, 1e6, 1), explored(2), 6),
+                exercise(Exercises::night, CheckOptions.DEFAULT, 8),
+                exercise(line(Family.PLC, 1e8, 1), explored(2), 7),
+                exercise(line(Family.TRANSFER, 3e6, 1), explored(RELAYING_NODES), 3),
+                exercise(line(Family.PALLETS, 1e7, 1), explored(2), 3),
+                exercise(line(Family.ROTARY, 1e8, 1), composed(), 2),
+                exercise(line(Family.PRESS, 1e7, 1), explored(1), 3),
+                exercise(line(Family.SAFETY, 1e8, 2), composed(), 2),
+                exercise(line(Family.AGV, 1e7, 2), explored(1), 2),
+                exercise(line(Family.ROTARY, 1e6, 2), explored(2), 2),
+                exercise(new RingNet(4, 4, 3), explored(2), 1),
+                exercise(new RingNet(11, 3, 1), explored(3), 1));
     }
 
-    private static Exercise night(int seed) {
-        return new Exercise(
-                folder -> Generator.night(NIGHT_STATES, REVISIONS, seed, folder).revisions().stream()
-                        .map(revision -> folder.resolve(revision.folder(), NightManifest.MAIN))
-                        .toList(),
-                CheckOptions.DEFAULT);
+    static CheckOptions explored(int nodes) {
+        return new CheckOptions(true, Method.AUTO, nodes, CheckOptions.DEFAULT.maxStates(), false, CHECKPOINT_MILLIS);
     }
 
-    /** The second time through the families, each line has a second mode. */
-    private static Exercise line(int number) {
-        Family family = FAMILIES.get(number % FAMILIES.size());
-        int modes = 1 + number / FAMILIES.size();
-        return new Exercise(
-                folder -> List.of(Generator.line(family, EXPLORED_STATES, modes, Family.COUNTED_SEED, folder)),
-                EXPLORE);
+    private static CheckOptions composed() {
+        return new CheckOptions(true, Method.COMPOSE, 0, CheckOptions.DEFAULT.maxStates(), false, CHECKPOINT_MILLIS);
+    }
+
+    private static Exercise exercise(Exercise.Models models, CheckOptions options, int seconds) {
+        return new Exercise(models, options, Duration.ofSeconds(seconds));
+    }
+
+    private static Exercise.Models line(Family family, double states, int modes) {
+        return folder -> List.of(Generator.line(family, (long) states, modes, Family.COUNTED_SEED, folder));
+    }
+
+    private static List<Path> night(Path folder) throws IOException {
+        return Generator.night(NIGHT_STATES, REVISIONS, 0, folder).revisions().stream()
+                .map(revision -> folder.resolve(revision.folder(), NightManifest.MAIN))
+                .toList();
     }
 }

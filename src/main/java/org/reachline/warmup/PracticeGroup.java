@@ -22,21 +22,17 @@ import org.reachline.transport.Peer;
  * secret of their own, so their work takes the paths that a cluster's does. Used by one thread.
  */
 final class PracticeGroup implements AutoCloseable {
-    static final int NODES = 6;
-
-    private static final long MEMORY_BYTES = 128 << 20;
-
     private final Closer parts = Closer.create();
     private final List<Assignment.Member> members = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
     private final PracticeTasks tasks;
     private int jobs;
 
-    PracticeGroup(Path folder) throws IOException {
-        Credentials credentials = Credentials.generate();
+    /** Each engine has the node's limit, since one with less would take the heap for too large, and shrink it. */
+    PracticeGroup(int nodes, Credentials credentials, Path folder, long memoryBytes) throws IOException {
         try {
-            for (int node = 0; node < NODES; node++) {
-                add("practice-" + node, credentials, folder);
+            for (int node = 0; node < nodes; node++) {
+                add("practice-" + node, credentials, folder, memoryBytes);
             }
         } catch (IOException | RuntimeException failure) {
             parts.close();
@@ -60,10 +56,10 @@ final class PracticeGroup implements AutoCloseable {
         parts.close();
     }
 
-    private void add(String name, Credentials credentials, Path folder) throws IOException {
+    private void add(String name, Credentials credentials, Path folder, long memoryBytes) throws IOException {
         NettyTransport transport = NettyTransport.alwaysEncrypted(Loopback.peer(name), credentials);
         parts.register(transport::close);
-        CheckingEngine engine = new CheckingEngine(transport, folder.resolve(name), 1, MEMORY_BYTES);
+        CheckingEngine engine = new CheckingEngine(transport, folder.resolve(name), 1, memoryBytes);
         parts.register(engine::close);
         members.add(new Assignment.Member(transport.self(), 1));
         engines.add(engine);

@@ -7,8 +7,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.reachline.check.Status;
@@ -18,12 +16,13 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.store.Cbor;
 import org.reachline.store.Folders;
+import org.reachline.transport.Credentials;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Does the {@link Exercises} on a {@link PracticeGroup}, on a thread of its own, while the node has nothing else to do.
- * Thread-safe.
+ * Does the {@link Exercises}, each on a {@link PracticeGroup}, on a thread of its own, while the node has nothing else to do.
+ * Before them, and ever after, it has a {@link HeapKeeper} prepare the heap. Thread-safe.
  *
  * <p>When real work arrives, the exercise under way is given up and the group is closed. The next exercise waits for a
  * lull. No answer depends on the warm-up: it shares only compiled code with the node, and a failure merely ends it.
@@ -36,22 +35,23 @@ public final class WarmUp implements AutoCloseable {
     private static final Duration LULL = Duration.ofSeconds(5);
 
     private final Path folder;
-    private final Deque<Exercise> remaining;
+    private final long memoryBytes;
+    private final List<Exercise> exercises;
     private final BooleanSupplier idle;
     private final Duration lull;
     private final Thread thread = Thread.ofPlatform().daemon().name("warm-up").unstarted(this::run);
-    private int checkedModels;
 
-    WarmUp(Path folder, List<Exercise> exercises, BooleanSupplier idle, Duration lull) {
+    WarmUp(Path folder, long memoryBytes, List<Exercise> exercises, BooleanSupplier idle, Duration lull) {
         this.folder = folder;
-        this.remaining = new ArrayDeque<>(exercises);
+        this.memoryBytes = memoryBytes;
+        this.exercises = exercises;
         this.idle = idle;
         this.lull = lull;
     }
 
     /** Starts warming up in a folder that it empties first and deletes afterwards. */
-    public static WarmUp start(Path folder, BooleanSupplier idle) {
-        WarmUp warmUp = new WarmUp(folder, Exercises.all(), idle, LULL);
+    public static WarmUp start(Path folder, long memoryBytes, BooleanSupplier idle) {
+        WarmUp warmUp = new WarmUp(folder, memoryBytes, Exercises.all(), idle, LULL);
         warmUp.thread.start();
         return warmUp;
     }
@@ -67,7 +67,16 @@ public final class WarmUp implements AutoCloseable {
         try {
             // No exercise has a session with a leader.
             List.of(Packet.class, Message.class, TaskEnding.class).forEach(Cbor::prepare);
+            HeapKeeper keeper = new HeapKeeper(memoryBytes);
+            BooleanSupplier undisturbed = () -> idle.getAsBoolean() && !thread.isInterrupted();
+            awaitLull();
+            keeper.keep(undisturbed);
             LOG.info("Warmed up on {} models in {}", practise(), watch);
+            while (true) {
+                awaitLull();
+                keeper.keep(undisturbed);
+                Thread.sleep(lull);
+            }
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException failure) {
@@ -77,11 +86,14 @@ public final class WarmUp implements AutoCloseable {
 
     /** Returns how many models were checked to their end. */
     int practise() throws IOException, InterruptedException {
-        while (!remaining.isEmpty()) {
+        Credentials credentials = Credentials.generate();
+        int checkedModels = 0;
+        for (Exercise exercise : exercises) {
             awaitLull();
             Folders.deleteIfExists(folder);
-            try (PracticeGroup group = new PracticeGroup(folder)) {
-                practiseWhileIdle(group);
+            // Real groups open new links too, which code compiled for old ones alone would not expect.
+            try (PracticeGroup group = new PracticeGroup(exercise.nodes(), credentials, folder, memoryBytes)) {
+                checkedModels += practise(exercise, group);
             } finally {
                 Folders.deleteIfExists(folder);
             }
@@ -95,26 +107,28 @@ public final class WarmUp implements AutoCloseable {
         }
     }
 
-    private void practiseWhileIdle(PracticeGroup group) throws IOException, InterruptedException {
-        for (Exercise exercise; idle.getAsBoolean() && (exercise = remaining.poll()) != null; ) {
-            for (Path model : exercise.models().writeTo(folder.resolve("models-" + remaining.size()))) {
-                if (!completesWhileIdle(group.check(model, exercise.options()))) {
-                    return;
-                }
-                checkedModels++;
+    private int practise(Exercise exercise, PracticeGroup group) throws IOException, InterruptedException {
+        Stopwatch watch = Stopwatch.createStarted();
+        int checkedModels = 0;
+        for (Path model : exercise.models().writeTo(folder.resolve("models"))) {
+            Duration left = exercise.allowance().minus(watch.elapsed());
+            if (!completesWhileIdle(group.check(model, exercise.options()), left)) {
+                break;
             }
+            checkedModels++;
         }
+        LOG.debug("Checked {} models of an exercise in {}", checkedModels, watch);
+        return checkedModels;
     }
 
-    private boolean completesWhileIdle(Engine.Driver job) throws InterruptedException {
-        while (!job.ending().isDone()) {
-            if (!idle.getAsBoolean()) {
+    private boolean completesWhileIdle(Engine.Driver job, Duration allowance) throws InterruptedException {
+        for (Stopwatch watch = Stopwatch.createStarted(); !job.ending().isDone(); Thread.sleep(POLL)) {
+            if (!idle.getAsBoolean() || watch.elapsed().compareTo(allowance) > 0) {
                 job.cancel().run();
                 // The step under way must end before its engine does.
                 job.ending().join();
                 return false;
             }
-            Thread.sleep(POLL);
         }
         Status status = job.ending().join().status();
         checkState(status == Status.COMPLETE, "an exercise ended as %s", status);

@@ -36,7 +36,7 @@ public interface StateSpace {
      *
      * @param seed differs between all the owners that a run ever has
      */
-    Shards newShards(byte[] encoding, MemoryPool memory, long seed);
+    MemoryShards newShards(byte[] encoding, MemoryPool memory, long seed);
 
     /**
      * Chooses how to divide the markings among some owners, so that each has work and most successors stay with the
@@ -44,12 +44,6 @@ public interface StateSpace {
      * every state.
      */
     Division divide(List<Sample> samples, int owners, byte[] currentFunction);
-
-    /**
-     * Returns a function for owners that hold only some of their shards in memory. Leaving a shard then costs far more than
-     * an uneven load, so it has only a few dozen busy shards for each owner.
-     */
-    byte[] divideCoarsely(List<Sample> samples, int owners);
 
     /** Whether the order of expansion matters so much that all owners should keep in step. */
     default boolean needsRounds() {

@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
+import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.schedule.Demand;
 import org.reachline.schedule.RunHistory;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 import org.reachline.task.Work;
 
@@ -18,6 +21,8 @@ import org.reachline.task.Work;
 final class LocalRun implements TaskRun {
     /** A failure for want of memory may take this long to arrive, and its cause may have ended meanwhile. */
     private static final long FAILURE_DELAY_MILLIS = 5_000;
+
+    private static final int MOST_INTERRUPTIONS = 3;
 
     final byte[] task;
     final CheckOptions options;
@@ -38,6 +43,7 @@ final class LocalRun implements TaskRun {
     private final LocalRunner runner;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private volatile List<Sighting> sightedEarlier = List.of();
+    private int interruptions;
     private long crowdedUntilMillis = Long.MIN_VALUE;
 
     LocalRun(LocalRunner runner, byte[] task, CheckOptions options, RunHistory history) {
@@ -67,10 +73,26 @@ final class LocalRun implements TaskRun {
         return nowMillis < crowdedUntilMillis;
     }
 
+    /** Whether an earlier attempt may have left a checkpoint. */
+    boolean leftFiles() {
+        return suspended || interruptions > 0;
+    }
+
+    /** Takes the failure of an attempt that was not told to stop. Its answer stays open if another may succeed. */
+    void fail(Throwable failure) {
+        if (!(Failures.cause(failure) instanceof InterruptedAttemptException interruption)) {
+            answer.completeExceptionally(failure);
+        } else if (++interruptions == MOST_INTERRUPTIONS) {
+            answer.completeExceptionally(new NoVerdictException(
+                    NoVerdictException.Reason.DISK_FULL,
+                    "gave up after " + interruptions + " attempts: " + interruption.getMessage()));
+        }
+    }
+
     /** The states that it resumed from its own checkpoint were explored by this run, not saved from a failure. */
     void complete(Answer found) {
         Work work = found.outcome().work();
-        long own = suspended ? work.resumedStates() : 0;
+        long own = leftFiles() ? work.resumedStates() : 0;
         answer.complete(found.withWork(work.plus(new Work(own, 0, 0, 0, -own, 0))));
     }
 

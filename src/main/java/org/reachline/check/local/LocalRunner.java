@@ -30,7 +30,8 @@ import org.reachline.task.CheckOptions;
  * Runs tasks on this machine's threads, as the {@link Allocator} shares them. Thread-safe: all its decisions are made on
  * one thread.
  *
- * <p>A task that runs out of memory beside others is run again alone, once no other is needed.
+ * <p>A task that runs out of memory beside others is run again alone, once no other is needed. One that loses a
+ * file is run again from its checkpoint, a few times.
  */
 final class LocalRunner implements AutoCloseable {
     private static final long TICK_MILLIS = 50;
@@ -199,7 +200,7 @@ final class LocalRunner implements AutoCloseable {
         if (failure.filter(thrown -> lackedMemoryBesideOthers(run, thrown)).isPresent()) {
             run.solitary = true;
         } else if (!attempt.yielding()) {
-            failure.ifPresent(run.answer()::completeExceptionally);
+            failure.ifPresent(run::fail);
         }
         if (failure.isEmpty() || run.answer().isDone()) {
             forget(run);
@@ -217,7 +218,7 @@ final class LocalRunner implements AutoCloseable {
     }
 
     private void forget(LocalRun run) {
-        if (runs.remove(run) && run.suspended) {
+        if (runs.remove(run) && run.leftFiles()) {
             engine.discard(run.task);
         }
     }

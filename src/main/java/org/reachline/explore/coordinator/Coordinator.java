@@ -82,14 +82,14 @@ public final class Coordinator extends Actor {
         if (!searching) {
             return;
         }
-        roster.equip(
-                manifest.encoding(), spill.begin(handle.members(), Math.max(ledger.busyNanos(), manifest.busyNanos())));
+        roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
         int useful = session.space().usefulOwners(manifest.pendingWork());
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, this::finish);
-        int workers = options.spread() > 0 || !manifest.files().isEmpty() ? Integer.MAX_VALUE : 1;
+        int inMemory = options.spread() > 0 || !manifest.files().isEmpty() ? Integer.MAX_VALUE : 1;
+        int workers = spill.spilling() ? spill.firstOwners(manifest.states()) : inMemory;
         roster.enlist(
                 handle.members(),
                 workers,

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Session;
@@ -202,26 +201,26 @@ final class SearchController {
         }
     }
 
-    /** A move sorts all that is on disk again, so shards move only to other workers, or once to a better function. */
     private void adjustSpilledGroup(List<Seat> available) {
         Order.Assign current = balancer.current();
-        Consumer<byte[]> moveTo = function ->
-                move(new Order.Assign(current.epoch() + 1, available, ShardMap.even(function, available.size())));
-        if (available.isEmpty() || parts.roster().anyJoining()) {
+        long states = parts.handle().progress().states();
+        boolean mayWait = available.containsAll(current.owners());
+        boolean due =
+                available.size() > current.owners().size() || parts.spill().divisionDue(states, available.size());
+        if (available.isEmpty() || parts.roster().anyJoining() || (mayWait && !(due && balancer.waited()))) {
             poller.afterPause(this::search);
-        } else if (!available.equals(current.owners())) {
-            moveTo.accept(current.map().function());
-        } else if (parts.spill().wantsSample(parts.handle().progress().states()) && balancer.waited()) {
-            parts.waves()
-                    .send(
-                            available,
-                            new Order.Survey(balancer.sampleSize(available.size())),
-                            status -> parts.spill()
-                                    .divide(status.notesOf(Note.Surveyed.class), available.size())
-                                    .ifPresentOrElse(moveTo, () -> poller.afterPause(this::search)));
-        } else {
-            poller.afterPause(this::search);
+            return;
         }
+        parts.waves()
+                .send(
+                        current.owners(),
+                        new Order.Survey(balancer.sampleSize(available.size())),
+                        status -> parts.spill()
+                                .divide(status.notesOf(Note.Surveyed.class), states, available.size(), mayWait)
+                                .map(function -> ShardMap.even(function, available.size()))
+                                .ifPresentOrElse(
+                                        map -> move(new Order.Assign(current.epoch() + 1, available, map)),
+                                        () -> poller.afterPause(this::search)));
     }
 
     private void survey(List<Seat> wanted) {
@@ -273,11 +272,17 @@ final class SearchController {
 
     private void save() {
         boolean handingOver = parts.handle().suspending();
+        long askedNanos = session.nanoTime();
         poller.settle(_ -> {
-            // Until the cut, the workers took in their batches, which is no cost of the checkpoint.
-            long heldNanos = session.nanoTime();
+            // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
+            long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
             List<Seat> owners = balancer.current().owners();
-            Manifest manifest = parts.ledger().cut(balancer.current().map().function(), handingOver);
+            Manifest manifest = parts.ledger()
+                    .cut(
+                            parts.spill().spilling()
+                                    ? new byte[0]
+                                    : balancer.current().map().function(),
+                            handingOver);
             parts.waves()
                     .send(
                             owners,

@@ -8,43 +8,36 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
-import org.reachline.shard.Sample;
+import org.reachline.shard.BitCensus;
+import org.reachline.shard.spill.SpillBudget;
 import org.reachline.task.Progress;
 
 /**
- * Decides what follows when a worker runs out of memory, and how spilled states are divided. Used by the coordinator's
- * thread.
+ * Decides what follows when a worker runs out of memory, and how a group divides its spilled states. Used by the
+ * coordinator's thread.
  *
- * <p>The search goes back to its checkpoint, with the states on disk. So one that fits pays nothing. Once it has a sample
- * of edges from near the point of failure, it moves to shards that most successors stay in. If one of those is too
- * large, it goes back once more, and keeps the finest shards.
+ * <p>The search goes back to its checkpoint, with the states on disk. So one that fits pays nothing. Owners then load for
+ * every step that leaves them, so they divide the markings by bits that seldom change, and no longer by a hash.
  */
 final class SpillPolicy {
     /** Threads with less than this would spend it on their caches. */
     private static final long BYTES_PER_WORKER = 400 << 20;
 
-    /** A search that took long to fill the memory may swap this many times as long, before it has earned anything. */
-    private static final int SWAPPING_PER_FILLING = 2;
-
-    private static final double SAMPLED_FROM = 0.4;
-
-    /** With this part of its states unexpanded, a search grows sevenfold in each step, and no disk would be enough. */
-    private static final double HOPELESS_FRONTIER = 0.85;
+    /** No disk is enough for a search that still grows by this factor in each step. */
+    private static final double HOPELESS_GROWTH = 7;
 
     /** Most searches begin like that. */
     private static final long FEW_STATES = 500_000;
 
+    /** A move sorts all that is on disk again. Without any, one owner might come to hold most of the states. */
+    private static final int GROWTH_PER_DIVISION = 4;
+
     private final Session session;
     private final BooleanSupplier allowed;
-    private Stage stage = Stage.IN_MEMORY;
+    private boolean spilling;
+    private int workers;
     private long statesAtFailure;
-    private boolean divided;
-
-    private enum Stage {
-        IN_MEMORY,
-        LOCAL_SHARDS,
-        FINEST_SHARDS
-    }
+    private long statesAtDivision;
 
     SpillPolicy(Session session, BooleanSupplier allowed) {
         this.session = session;
@@ -52,48 +45,55 @@ final class SpillPolicy {
     }
 
     boolean spilling() {
-        return stage != Stage.IN_MEMORY;
+        return spilling;
     }
 
     /** Takes note that memory ran out this far into the search, and returns whether to start again. */
     boolean ranOutOfMemory(Progress progress) {
         long states = progress.states();
-        boolean hopeless = states > FEW_STATES && progress.frontier() > HOPELESS_FRONTIER * states;
-        if (!allowed.getAsBoolean() || (spilling() ? !divided : hopeless)) {
+        double growth = states / (states - progress.frontier() + 1.0);
+        // Nor is the limit, if two such steps would reach it.
+        double mostGrowth =
+                Math.sqrt(SpillBudget.diskPerMemory(session.environment().memory()));
+        boolean hopeless = states > FEW_STATES && growth > Math.min(HOPELESS_GROWTH, mostGrowth);
+        if (spilling || hopeless || !allowed.getAsBoolean()) {
             return false;
         }
-        stage = spilling() ? Stage.FINEST_SHARDS : Stage.LOCAL_SHARDS;
+        spilling = true;
         statesAtFailure = states;
-        divided = false;
         return true;
     }
 
-    /** Begins with new workers, after this much work on each of the old. Returns their order, if they are to spill. */
+    /** Begins with new workers. Returns their order, if they are to spill. */
     @Nullable
-    Spill begin(List<Assignment.Member> members, long busyNanos) {
-        divided = false;
-        if (!spilling()) {
-            return null;
-        }
+    Spill begin(List<Assignment.Member> members) {
+        statesAtDivision = 0;
         int threads =
                 members.stream().mapToInt(Assignment.Member::threads).max().orElseThrow();
-        int workers = Math.clamp(session.environment().memory().surelyGrantedBytes() / BYTES_PER_WORKER, 1, threads);
-        long earlierNanos = busyNanos / ((long) workers * members.size());
-        return new Spill(workers, session.environment().limits().swappingNanos() + SWAPPING_PER_FILLING * earlierNanos);
+        int perNode = Math.clamp(
+                session.environment().memory().surelyGrantedBytes() / BYTES_PER_WORKER, 1, Math.max(1, threads));
+        workers = perNode * members.size();
+        return spilling ? new Spill(perNode) : null;
     }
 
-    /** Whether a sample should be taken now, for {@link #divide}. */
-    boolean wantsSample(long states) {
-        return stage == Stage.LOCAL_SHARDS && !divided && states >= SAMPLED_FROM * statesAtFailure;
+    /** Returns how many workers restore a checkpoint. They are few enough to fill up soon, and so to have a sample. */
+    int firstOwners(long checkpointStates) {
+        return Math.clamp((long) ((double) checkpointStates / (statesAtFailure + 1) * workers), 1, workers);
     }
 
-    /** Returns the function of the shards to move to, unless the sample is too thin. */
-    Optional<byte[]> divide(List<Note.Surveyed> surveys, int owners) {
-        List<Sample> samples = surveys.stream()
-                .map(Note.Surveyed::sample)
-                .filter(sample -> sample.work() > 0)
-                .toList();
-        divided = !samples.isEmpty();
-        return divided ? Optional.of(session.space().divideCoarsely(samples, owners)) : Optional.empty();
+    /** Whether some owners should divide this many states anew. */
+    boolean divisionDue(long states, int owners) {
+        return owners > 1 && states / GROWTH_PER_DIVISION > statesAtDivision;
+    }
+
+    /** Returns the function for some owners, unless no worker has filled its memory yet and the move may wait. */
+    Optional<byte[]> divide(List<Note.Surveyed> surveys, long states, int owners, boolean mayWait) {
+        BitCensus census =
+                BitCensus.of(surveys.stream().map(Note.Surveyed::sample).toList());
+        if (mayWait && census.markings().isEmpty()) {
+            return Optional.empty();
+        }
+        statesAtDivision = census.markings().isEmpty() ? 0 : states;
+        return Optional.of(census.divide(owners).toBytes());
     }
 }

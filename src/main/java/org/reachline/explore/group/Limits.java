@@ -7,8 +7,8 @@ package org.reachline.explore.group;
  * @param mostDirectOwners larger groups on several nodes route their batches over a grid
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
  * @param surveyNanos the least time between two looks at the balance of a group
- * @param swappingNanos for how long any search may move states between files and memory
+ * @param freeSwaps how many times any search may load its memory from files, however little it finds
  */
-public record Limits(long creditBytes, int mostDirectOwners, long aloneNanos, long surveyNanos, long swappingNanos) {
-    public static final Limits DEFAULT = new Limits(8 << 20, 64, 150_000_000, 1_000_000_000, 20_000_000_000L);
+public record Limits(long creditBytes, int mostDirectOwners, long aloneNanos, long surveyNanos, int freeSwaps) {
+    public static final Limits DEFAULT = new Limits(8 << 20, 64, 150_000_000, 1_000_000_000, 6);
 }

@@ -4,6 +4,5 @@ package org.reachline.explore.message;
  * Tells a worker to keep its states on disk.
  *
  * @param workersPerNode how many share a node's memory, at most
- * @param swappingNanos as in {@link org.reachline.shard.spill.SpillBudget}
  */
-public record Spill(int workersPerNode, long swappingNanos) {}
+public record Spill(int workersPerNode) {}

@@ -11,7 +11,11 @@ record FolderSpillFiles(RunFolders folders, String run, String prefix) implement
 
     @Override
     public void write(long number, byte[] content) {
-        folders.write(run, prefix + number, content);
+        try {
+            folders.write(run, prefix + number, content);
+        } catch (UncheckedIOException e) {
+            throw failure("written", e);
+        }
         if (folders.folderOf(run).toFile().getUsableSpace() < SPARED_BYTES) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "out of memory, and the disk is nearly full too");
@@ -20,8 +24,19 @@ record FolderSpillFiles(RunFolders folders, String run, String prefix) implement
 
     @Override
     public byte[] read(long number) {
-        return folders.read(run, prefix + number)
-                .orElseThrow(() -> new InterruptedAttemptException("a file of spilled states is damaged or lost"));
+        try {
+            return folders.read(run, prefix + number)
+                    .orElseThrow(() -> new InterruptedAttemptException(
+                            "a file of states in " + folders.folderOf(run) + " is damaged or lost"));
+        } catch (UncheckedIOException e) {
+            throw failure("read", e);
+        }
+    }
+
+    /** Another attempt may find the disk well again, or be on another node. */
+    private InterruptedAttemptException failure(String verb, UncheckedIOException cause) {
+        return new InterruptedAttemptException(
+                "a file of states in " + folders.folderOf(run) + " cannot be " + verb + ": " + cause.getCause());
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class NodeExplorer implements Explorer {
     private final Host host = new Host(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(transport, new RunFolders(folder, new DiskQuota(folder.toFile()::getUsableSpace)), memory, spaces);
+        this(transport, new RunFolders(folder), memory, spaces);
     }
 
     NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces) {

@@ -39,14 +39,9 @@ final class RunFolders {
     private final Path root;
     private final DiskQuota quota;
 
-    /** A run may fill the disk. */
     RunFolders(Path root) {
-        this(root, new DiskQuota(() -> Long.MAX_VALUE));
-    }
-
-    RunFolders(Path root, DiskQuota quota) {
         this.root = root;
-        this.quota = quota;
+        quota = new DiskQuota(root.toFile()::getUsableSpace);
     }
 
     Path folderOf(String run) {

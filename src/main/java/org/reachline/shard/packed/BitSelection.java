@@ -59,7 +59,7 @@ final class BitSelection {
         return new Division(keep ? currentFunction : LowBitsHash.function(fewest), shares);
     }
 
-    int fewestBitsFor(int classes) {
+    private int fewestBitsFor(int classes) {
         int low = 1;
         int high = shape.stateBits();
         while (low < high) {

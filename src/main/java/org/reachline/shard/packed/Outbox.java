@@ -1,8 +1,10 @@
 package org.reachline.shard.packed;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
+import org.reachline.shard.SliceTree;
 import org.reachline.shard.packed.table.Shape;
 
 /** States of one kind that wait to leave, in a buffer for each owner under one map. One thread uses it. */
@@ -16,10 +18,11 @@ final class Outbox {
     private final LowBitsHash hash;
     private final short[] owners;
     private final int self;
-    private final boolean ownsAll;
     private final int words;
-    private final long[][] buffers;
-    private final int[] lengths;
+    private boolean ownsAll;
+    private @Nullable SliceTree slices;
+    private long[][] buffers;
+    private int[] lengths;
     private int waitingWords;
 
     Outbox(BatchKind kind, Shape shape, ShardMap map, int self) {
@@ -40,6 +43,14 @@ final class Outbox {
         lengths = new int[last + 1];
     }
 
+    /** See {@link org.reachline.shard.MemoryShards#confine}. */
+    void confine(SliceTree tree) {
+        slices = tree;
+        ownsAll = false;
+        buffers = new long[Math.max(lengths.length, tree.lastOwner() + 1)][0];
+        lengths = new int[buffers.length];
+    }
+
     boolean isEmpty() {
         return waitingWords == 0;
     }
@@ -53,9 +64,11 @@ final class Outbox {
         if (ownsAll) {
             return count;
         }
+        SliceTree tree = slices;
         // Own states pass through a buffer too, since a branch on the owner could not be predicted.
         for (int offset = 0; offset < count * words; offset += words) {
-            add(owners[hash.shardOf(states, offset)], states, offset);
+            int owner = owners[hash.shardOf(states, offset)];
+            add(tree == null || owner != self ? owner : tree.ownerOf(states, offset), states, offset);
         }
         int keptWords = 0;
         if (self >= 0) {

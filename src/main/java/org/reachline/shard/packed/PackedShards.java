@@ -8,11 +8,13 @@ import java.util.Optional;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
+import org.reachline.shard.BitCensus;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
-import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SliceTree;
 import org.reachline.shard.packed.table.Shape;
 import org.reachline.shard.packed.table.VisitedSet;
 import org.reachline.task.MemoryPool;
@@ -25,7 +27,7 @@ import org.reachline.task.Task;
  * <p>The log has every state that was ever in the visited set, so a snapshot adds only the queue and the counts. When
  * shards are lost, the set and the queue are sifted for their states, a slice with each {@link #drain}.
  */
-final class PackedShards implements Shards {
+final class PackedShards implements MemoryShards {
     private static final int CHUNK_STATES = 512;
 
     /** Work is counted in words of states and successors. A chunk costs about this much besides. */
@@ -98,6 +100,18 @@ final class PackedShards implements Shards {
     }
 
     @Override
+    public void confine(SliceTree slices) {
+        routes.successors().confine(slices);
+        routes.known().confine(slices);
+        routes.pending().confine(slices);
+    }
+
+    @Override
+    public BitCensus sampleBits(boolean withSteps) {
+        return BitSampler.sample(graph, visited, withSteps);
+    }
+
+    @Override
     public void addEntries() {
         task.entries().forEach(entry -> addSuccessors(graph.entry(entry), 1));
     }
@@ -111,9 +125,7 @@ final class PackedShards implements Shards {
             return;
         }
         int count = codec.countOf(batch);
-        buffer.setLength(0);
-        long[] arrived = buffer.reserve(count * shape.words());
-        codec.read(batch, arrived);
+        long[] arrived = read(batch);
         if (kind == BatchKind.SUCCESSORS) {
             addSuccessors(arrived, count);
         } else if (kind == BatchKind.KNOWN) {
@@ -123,6 +135,22 @@ final class PackedShards implements Shards {
             pending.add(arrived, own);
             keepNew(arrived, own);
         }
+    }
+
+    @Override
+    public void reload(byte[] batch) {
+        switch (BatchKind.of(batch)) {
+            case KNOWN -> visit(read(batch), codec.countOf(batch));
+            case PENDING -> pending.add(read(batch), codec.countOf(batch));
+            case SUCCESSORS, TALLIES -> absorb(batch);
+        }
+    }
+
+    private long[] read(byte[] batch) {
+        buffer.setLength(0);
+        long[] arrived = buffer.reserve(codec.countOf(batch) * shape.words());
+        codec.read(batch, arrived);
+        return arrived;
     }
 
     @Override
@@ -148,8 +176,14 @@ final class PackedShards implements Shards {
 
     /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
     private int keepNew(long[] own, int count) {
-        int fresh = visited.keepNew(own, count);
+        int fresh = visit(own, count);
         log.add(own, fresh);
+        return fresh;
+    }
+
+    /** Does the same, but logs nothing. */
+    private int visit(long[] own, int count) {
+        int fresh = visited.keepNew(own, count);
         if (states.length == 1) {
             states[0] += fresh;
         } else {

@@ -8,9 +8,9 @@ import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
 import org.reachline.model.State;
 import org.reachline.shard.Division;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
-import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
@@ -20,8 +20,6 @@ import org.reachline.task.Task;
 public final class PackedSpace implements StateSpace {
     /** With fewer, an owner's batches are too small to pay for their messages. */
     private static final int PENDING_STATES_PER_OWNER = 1024;
-
-    private static final int COARSE_SHARDS_PER_OWNER = 48;
 
     private final Task task;
     private final Portions portions;
@@ -55,7 +53,7 @@ public final class PackedSpace implements StateSpace {
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
+    public MemoryShards newShards(byte[] encoding, MemoryPool memory, long seed) {
         return new PackedShards(task, graphOf(encoding), memory, seed, portions);
     }
 
@@ -71,11 +69,6 @@ public final class PackedSpace implements StateSpace {
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return new BitSelection(samples).divide(owners, currentFunction);
-    }
-
-    @Override
-    public byte[] divideCoarsely(List<Sample> samples, int owners) {
-        return LowBitsHash.function(new BitSelection(samples).fewestBitsFor(COARSE_SHARDS_PER_OWNER * owners));
     }
 
     @Override

@@ -16,7 +16,7 @@ final class BatchStore implements AutoCloseable {
     private static final int LEAST_FILE_BYTES = 4096;
 
     private final SpillFiles files;
-    private final long limitBytes;
+    private final SpillBudget budget;
     private final Set<Stored> stored = new LinkedHashSet<>();
     private long usedBytes;
     private long lastNumber;
@@ -24,28 +24,20 @@ final class BatchStore implements AutoCloseable {
     /** A batch in a file of this size. */
     record Stored(long number, int bytes) {}
 
-    BatchStore(SpillFiles files, long limitBytes) {
+    BatchStore(SpillFiles files, SpillBudget budget) {
         this.files = files;
-        this.limitBytes = limitBytes;
+        this.budget = budget;
     }
 
     /** Throws {@link NoVerdictException} at the limit. */
     Stored put(byte[] batch) {
         byte[] content = Zstd.compress(batch, LEVEL);
         Stored file = new Stored(++lastNumber, Math.max(LEAST_FILE_BYTES, content.length));
-        requireRoomFor(usedBytes + file.bytes());
+        budget.requireRoomFor(usedBytes + file.bytes());
         stored.add(file);
         usedBytes += file.bytes();
         files.write(file.number(), content);
         return file;
-    }
-
-    void requireRoomFor(long bytes) {
-        if (bytes > limitBytes) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.OVER_BUDGET,
-                    "out of memory, and the limit of " + (limitBytes >> 20) + " MiB of states on disk is reached too");
-        }
     }
 
     byte[] read(Stored file) {

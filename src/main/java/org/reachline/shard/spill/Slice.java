@@ -2,14 +2,16 @@ package org.reachline.shard.spill;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.graph.Tally;
 
-/** Some of an owner's shards, which are in memory together or not at all. */
+/** Some of an owner's markings, which are in memory together or not at all. */
 final class Slice {
-    /** Its place among the owners of the map that tables in memory are given. */
+    /** Its place among the owner's slices. */
     final int index;
 
-    /** What its last turn left. */
-    List<BatchStore.Stored> saved = List.of();
+    /** What its turns have logged, and then the snapshot of the last. */
+    final List<BatchStore.Stored> saved = new ArrayList<>();
 
     /** What has arrived since then, in order. */
     final List<BatchStore.Stored> inbox = new ArrayList<>();
@@ -17,8 +19,13 @@ final class Slice {
     /** The counts of what is saved. */
     long[] states = {};
 
+    /** Is known once it has been counted, until it changes. */
+    @Nullable
+    List<Tally> tallies;
+
     long pendingMarkings;
     long memoryBytes;
+    private int logLength;
     private long savedBytes;
     private long inboxBytes;
 
@@ -26,17 +33,28 @@ final class Slice {
         this.index = index;
     }
 
+    /** Returns how many of the saved batches are its log. */
+    int logLength() {
+        return logLength;
+    }
+
     void receive(BatchStore.Stored batch) {
         inbox.add(batch);
         inboxBytes += batch.bytes();
     }
 
-    /** Takes the batches that replace the saved ones and the first of the inbox, and returns those that they replace. */
-    List<BatchStore.Stored> replace(List<BatchStore.Stored> batches, int fromInbox) {
-        List<BatchStore.Stored> replaced = new ArrayList<>(saved);
-        replaced.addAll(inbox.subList(0, fromInbox));
-        inbox.subList(0, fromInbox).clear();
-        saved = batches;
+    /** Takes what a turn made of the saved batches and the first of the inbox. Returns those that are no longer needed. */
+    List<BatchStore.Stored> update(List<BatchStore.Stored> logged, List<BatchStore.Stored> snapshot, int fromInbox) {
+        List<BatchStore.Stored> replaced = new ArrayList<>();
+        for (List<BatchStore.Stored> old :
+                List.of(saved.subList(logLength, saved.size()), inbox.subList(0, fromInbox))) {
+            replaced.addAll(old);
+            old.clear();
+        }
+        tallies = null;
+        saved.addAll(logged);
+        logLength = saved.size();
+        saved.addAll(snapshot);
         savedBytes = bytesOf(saved);
         inboxBytes = bytesOf(inbox);
         return replaced;
@@ -47,7 +65,8 @@ final class Slice {
         states = new long[0];
         pendingMarkings = 0;
         memoryBytes = 0;
-        return replace(List.of(), inbox.size());
+        logLength = 0;
+        return update(List.of(), List.of(), inbox.size());
     }
 
     /** Returns 0 if it has nothing to do. */

@@ -3,27 +3,33 @@ package org.reachline.shard.spill;
 import com.google.common.primitives.Shorts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.ShardMap;
+import org.reachline.shard.SliceTree;
 
 /**
  * One owner's slices, and where each of its batches on disk is bound for. One thread uses it.
  *
- * <p>To tables in memory, each slice is one more owner after those of the group. So they sort states into slices by
- * passing on what is not theirs. The batches of a shard keep their order, since a packed state must be restored as
- * visited before it arrives as a successor.
+ * <p>To the tables of one slice, each other is one more owner after those of the group. So they sort states into slices by
+ * passing on what is not theirs. The batches that hold a state keep their order, since it must be restored as visited
+ * before it arrives as a successor.
  */
 final class Slices {
-    private static final int MOST = 512;
+    private static final int MOST = 2048;
 
-    /** Batches that may hold states of any shard. */
-    final Deque<BatchStore.Stored> unsorted = new ArrayDeque<>();
+    /** Batches that may hold any state. A turn takes them in before it expands anything. */
+    final List<BatchStore.Stored> unsorted = new ArrayList<>();
 
     final Deque<Addressed> outgoing = new ArrayDeque<>();
-    private final List<Slice> slices = new ArrayList<>();
+    private final List<Slice> slices = new ArrayList<>(List.of(new Slice(0)));
+    private SliceTree tree = SliceTree.of(0);
     private ShardMap map = new ShardMap(new byte[0], new short[0]);
+    private int self = -1;
     private int groupSize;
 
     /** A batch for an owner of the group, or for a slice. */
@@ -33,24 +39,33 @@ final class Slices {
         return slices;
     }
 
-    ShardMap map() {
-        return map;
+    /** See {@link SpilledShards#assign}. All that the slices held must be sorted again. */
+    void assign(ShardMap groupMap, int newSelf) {
+        slices.forEach(slice -> unsorted.addAll(slice.empty()));
+        slices.subList(1, slices.size()).clear();
+        self = newSelf;
+        groupSize = Shorts.max(groupMap.owners()) + 1;
+        tree = SliceTree.of(groupSize);
+        short[] owners = groupMap.owners().clone();
+        // An owner that leaves sends by the hash, and those who receive pass it on.
+        if (groupMap.function().length > 0 && self >= 0) {
+            Arrays.fill(owners, (short) self);
+            tree = SliceTree.fromBytes(groupMap.function()).graft(self, tree);
+        }
+        map = new ShardMap(new byte[0], owners);
     }
 
-    /** Deals an owner's shards out to as many slices as it had. All that they held must be sorted again. */
-    void assign(ShardMap groupMap, int self) {
-        int count = Math.max(1, slices.size());
-        slices.forEach(slice -> unsorted.addAll(slice.empty()));
-        slices.clear();
-        short[] owners = groupMap.owners().clone();
-        groupSize = Shorts.max(owners) + 1;
-        for (int shard = 0, dealt = 0; shard < owners.length; shard++) {
-            if (owners[shard] == self) {
-                owners[shard] = (short) (dealt < count ? add() : slices.get(dealt % count)).index;
-                dealt++;
-            }
+    /** Makes empty tables those of a slice. */
+    void confine(MemoryShards tables, Slice slice) {
+        tables.assign(map, self);
+        if (self >= 0) {
+            tables.confine(tree.renumber(owner -> owner == groupSize + slice.index ? self : owner));
         }
-        map = new ShardMap(groupMap.function(), owners);
+    }
+
+    /** Makes empty tables pass everything on. */
+    void disown(MemoryShards tables) {
+        tables.assign(map, -1);
     }
 
     void deliver(Addressed sent) {
@@ -61,29 +76,30 @@ final class Slices {
         }
     }
 
-    boolean maySplit(Slice slice) {
-        return slices.size() < MOST && shardsOf(slice).length > 1;
+    /**
+     * Returns the slice that gains most by a turn, unless none would do anything. Unsorted batches go to a slice that need
+     * not load, if there is one, as after a split.
+     */
+    Optional<Slice> next(boolean expanding) {
+        boolean sorting = !unsorted.isEmpty();
+        return slices.stream()
+                .filter(slice -> sorting || (expanding ? slice.waitingWork() > 0 : !slice.inbox.isEmpty()))
+                .max(Comparator.comparingDouble(
+                        slice -> sorting && slice.saved.isEmpty() ? Double.MAX_VALUE : slice.urgency()));
     }
 
-    void split(Slice slice) {
-        int[] shards = shardsOf(slice);
-        short[] owners = map.owners().clone();
-        Slice half = add();
-        for (int position = 1; position < shards.length; position += 2) {
-            owners[shards[position]] = (short) half.index;
+    boolean maySplit() {
+        return slices.size() < MOST;
+    }
+
+    /** The slice keeps the first part. */
+    void split(Slice slice, SliceTree parts) {
+        int kept = groupSize + slice.index;
+        int last = groupSize + slices.size() - 1;
+        tree = tree.graft(kept, parts.renumber(part -> part == 0 ? kept : last + part));
+        for (int part = parts.lastOwner(); part > 0; part--) {
+            slices.add(new Slice(slices.size()));
         }
-        map = new ShardMap(map.function(), owners);
-        slice.empty().reversed().forEach(unsorted::addFirst);
-    }
-
-    private int[] shardsOf(Slice slice) {
-        return IntStream.range(0, ShardMap.SHARDS)
-                .filter(shard -> map.owners()[shard] == slice.index)
-                .toArray();
-    }
-
-    private Slice add() {
-        slices.add(new Slice(groupSize + slices.size()));
-        return slices.getLast();
+        unsorted.addAll(0, slice.empty());
     }
 }

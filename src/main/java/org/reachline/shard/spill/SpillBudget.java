@@ -1,10 +1,83 @@
 package org.reachline.shard.spill;
 
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+
 /**
- * What one owner may spend.
+ * What one owner may spend before its search ends without a verdict. It reads no clock, so a pause or a slow disk costs
+ * nothing but time. One thread uses it.
  *
- * @param memoryBytes its share of the pool
- * @param diskBytes for all its files, and also for the memory that their states would take
- * @param swappingNanos for how long it may move states between files and memory, beyond what its search earns
+ * <p>A search that mostly leaves its slice after a few steps would swap for days. So each turn pays for the tables that it
+ * held, and earns by what it expanded, as far as that found states.
  */
-public record SpillBudget(long memoryBytes, long diskBytes, long swappingNanos) {}
+public final class SpillBudget {
+    /** A limit that an unbounded model reaches within about thirty times the time that it took to fill the memory. */
+    private static final int DISK_PER_MEMORY = 8;
+
+    private static final long LEAST_DISK_BYTES = 4L << 30;
+
+    /** Loading and saving this much takes some thirty times as long as a portion of work. */
+    private static final long BYTES_PER_EXPANSION = 8 << 20;
+
+    /** And this much about a millisecond. */
+    private static final long BYTES_PER_STATE = 64 << 10;
+
+    /** Stands for new tables and their files. */
+    private static final long BYTES_PER_TURN = 1 << 20;
+
+    /** With less memory, a search is still as welcome to swap for some seconds. */
+    private static final long LEAST_SWAP_BYTES = 160 << 20;
+
+    /** However little others leave, a slice may take this part of the owner's memory. */
+    private static final int LEAST_SLICE_FRACTION = 16;
+
+    private final MemoryPool pool;
+    private final long memoryBytes;
+    private final long diskBytes;
+    private double swappingBytesLeft;
+
+    /**
+     * Is for one of some owners that share a pool.
+     *
+     * @param freeSwaps how many times its memory may be loaded before anything is earned
+     */
+    public SpillBudget(MemoryPool pool, int owners, int freeSwaps) {
+        this.pool = pool;
+        memoryBytes = pool.surelyGrantedBytes() / owners;
+        diskBytes = Math.round(diskPerMemory(pool) * pool.surelyGrantedBytes()) / owners;
+        swappingBytesLeft = (double) freeSwaps * Math.max(memoryBytes, LEAST_SWAP_BYTES);
+    }
+
+    /** Returns how many times the memory of a pool its states may take on disk. */
+    public static double diskPerMemory(MemoryPool pool) {
+        return Math.max(DISK_PER_MEMORY, (double) LEAST_DISK_BYTES / pool.surelyGrantedBytes());
+    }
+
+    /** Returns the size at which a slice should be split now. Tables grow by copying, so they need as much again. */
+    long sliceBytes() {
+        long free = pool.surelyGrantedBytes() - pool.usedBytes();
+        return Math.clamp(free, memoryBytes / LEAST_SLICE_FRACTION, memoryBytes / 2);
+    }
+
+    /** Throws {@link NoVerdictException} unless the files, or the tables of all slices, may take this much. */
+    void requireRoomFor(long bytes) {
+        if (bytes > diskBytes) {
+            throw spent("the limit of " + (diskBytes >> 20) + " MiB of states on disk is reached too");
+        }
+    }
+
+    /** Throws {@link NoVerdictException} if the turns so far have earned too little. */
+    void payForTurn(long tableBytes, int expansions, long newStates) {
+        // The last portion may have been next to nothing.
+        int portions = Math.max(0, expansions - 1);
+        swappingBytesLeft += Math.min((double) BYTES_PER_EXPANSION * portions, (double) BYTES_PER_STATE * newStates)
+                - Math.max(BYTES_PER_TURN, tableBytes);
+        if (swappingBytesLeft < 0) {
+            throw spent("far too slow with its states on disk");
+        }
+    }
+
+    private static NoVerdictException spent(String what) {
+        return new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "out of memory, and " + what);
+    }
+}

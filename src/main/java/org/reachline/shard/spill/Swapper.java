@@ -1,44 +1,45 @@
 package org.reachline.shard.spill;
 
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.shard.Shards;
+import org.reachline.shard.BitCensus;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SliceTree;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what one owner has in memory. It sorts what has arrived, gives a turn to the slice that gains most by one, and
- * splits a slice that needs over half of the memory, since tables grow by copying. One thread uses it.
+ * Gives one owner's slices their turns in memory. It splits a slice that takes too much of it. One thread uses it.
  */
 final class Swapper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Swapper.class);
 
-    /** Tables that only sort remember the markings that they have seen, so they are replaced at this part of the memory. */
-    private static final int SORTING_FRACTION = 8;
+    /** Each split sorts the slice again, and a half would soon be split once more. */
+    private static final int PARTS_PER_SPLIT = 4;
 
-    private final Supplier<Shards> newTables;
+    private static final SliceTree UNDIVIDED = SliceTree.of(0);
 
-    private final long memoryBytes;
+    private final Supplier<MemoryShards> newTables;
+    private final SpillBudget budget;
     private final BatchStore store;
     private final Slices slices;
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
-    private @Nullable Shards sorter;
+    private BitCensus census = BitCensus.empty(0);
     private @Nullable Turn turn;
-    private boolean crowded;
+    private SliceTree parts = UNDIVIDED;
+    private long sampledBytes;
 
-    Swapper(Supplier<Shards> newTables, long memoryBytes, BatchStore store, Slices slices) {
+    Swapper(Supplier<MemoryShards> newTables, SpillBudget budget, BatchStore store, Slices slices) {
         this.newTables = newTables;
-
-        this.memoryBytes = memoryBytes;
+        this.budget = budget;
         this.store = store;
         this.slices = slices;
     }
@@ -47,51 +48,9 @@ final class Swapper implements AutoCloseable {
         return Optional.ofNullable(turn);
     }
 
-    /** Does a bounded amount of work, and says which, unless there was none. */
-    Optional<Turn.Step> advance(boolean expanding) {
-        if (turn != null) {
-            return Optional.of(continueTurn(turn, expanding));
-        }
-        if (!slices.unsorted.isEmpty()) {
-            sort(tables -> tables.absorb(store.take(slices.unsorted.remove())));
-            return Optional.of(Turn.Step.SWAPPED);
-        }
-        Optional<Slice> next = slices.all().stream()
-                .filter(slice -> expanding ? slice.waitingWork() > 0 : !slice.inbox.isEmpty())
-                .max(Comparator.comparingDouble(Slice::urgency));
-        next.ifPresent(this::begin);
-        return next.map(_ -> Turn.Step.SWAPPED);
-    }
-
-    /** Has some states added to tables that own nothing, and sends them where they belong. */
-    void sort(Consumer<Shards> add) {
-        if (sorter == null) {
-            sorter = newTables.get();
-            sorter.assign(slices.map(), -1);
-        }
-        add.accept(sorter);
-        while (sorter.hasOutgoing()) {
-            sorter.drain((owner, batch) -> slices.deliver(new Slices.Addressed(owner, store.put(batch))));
-        }
-        if (slices.unsorted.isEmpty() || sorter.memoryBytes() > memoryBytes / SORTING_FRACTION) {
-            closeSorter();
-        }
-    }
-
-    Turn begin(Slice slice) {
-        crowded = false;
-        turn = new Turn(slice, newTables.get(), store);
-        turn.tables.assign(slices.map(), slice.index);
-        return turn;
-    }
-
-    void endTurn() {
-        if (turn != null) {
-            keepSightings();
-            Turn ended = turn;
-            turn = null;
-            ended.close();
-        }
+    /** Returns the census of the last slice that was crowded. It is empty if there was none. */
+    BitCensus census() {
+        return census;
     }
 
     /** Returns the first sighting of each goal so far. */
@@ -100,41 +59,104 @@ final class Swapper implements AutoCloseable {
         return sightings.values();
     }
 
-    long memoryBytes() {
-        return (turn == null ? 0 : turn.tables.memoryBytes()) + (sorter == null ? 0 : sorter.memoryBytes());
+    void addEntries() {
+        try (MemoryShards tables = newTables.get()) {
+            slices.disown(tables);
+            tables.addEntries();
+            while (tables.hasOutgoing()) {
+                tables.drain((_, batch) -> slices.unsorted.add(store.put(batch)));
+            }
+        }
     }
 
-    private Turn.Step continueTurn(Turn current, boolean expanding) {
-        Turn.Step step;
+    /** Does a bounded amount of work, and returns false if there was none. */
+    boolean advance(boolean expanding) {
+        if (turn != null) {
+            continueTurn(turn, expanding);
+            return true;
+        }
+        slices.next(expanding).ifPresent(slice -> begin(slice, false));
+        return turn != null;
+    }
+
+    /** Does the same to count the slices. One may have to be split even then. */
+    boolean count() {
+        if (advance(false)) {
+            return true;
+        }
+        slices.all().stream().filter(slice -> slice.tallies == null).findFirst().ifPresent(slice -> begin(slice, true));
+        return turn != null;
+    }
+
+    private void begin(Slice slice, boolean counting) {
+        parts = UNDIVIDED;
+        sampledBytes = 0;
+        turn = new Turn(slice, counting, newTables.get(), slices, store);
+        slices.confine(turn.tables, slice);
+    }
+
+    private void continueTurn(Turn current, boolean expanding) {
+        long statesBefore = LongStream.of(current.slice.states).sum();
         try {
-            step = current.advance(expanding);
+            if (current.advance(expanding)) {
+                cutShortIfCrowded(current);
+                return;
+            }
         } catch (NoVerdictException failure) {
-            endTurn();
-            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !slices.maySplit(current.slice)) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !divide(current, false)) {
                 throw failure;
             }
-            split(current.slice);
-            return Turn.Step.SWAPPED;
-        }
-        if (step == Turn.Step.FINISHED) {
-            current.commit(slices);
             endTurn();
-            // Some unbounded models compress so well that they would take days to fill their files.
-            store.requireRoomFor(
-                    slices.all().stream().mapToLong(slice -> slice.memoryBytes).sum());
-            if (crowded) {
-                split(current.slice);
-            }
-        } else if (!crowded && current.tables.memoryBytes() > memoryBytes / 2 && slices.maySplit(current.slice)) {
-            crowded = true;
-            current.cutShort();
+            split(current.slice);
+            return;
         }
-        return step;
+        endTurn();
+        // Some unbounded models compress so well that they would take days to fill their files.
+        budget.requireRoomFor(
+                slices.all().stream().mapToLong(slice -> slice.memoryBytes).sum());
+        if (expanding) {
+            long newStates = LongStream.of(current.slice.states).sum() - statesBefore;
+            budget.payForTurn(current.slice.memoryBytes, current.expansions(), newStates);
+        }
+        split(current.slice);
+    }
+
+    private void cutShortIfCrowded(Turn current) {
+        long bytes = current.tables.memoryBytes();
+        // One that could not be divided is looked at again when it has doubled.
+        if (current.growing() && bytes > Math.max(budget.sliceBytes(), 2 * sampledBytes)) {
+            sampledBytes = bytes;
+            if (divide(current, true)) {
+                current.cutShort();
+            }
+        }
+    }
+
+    /** Chooses the parts of the present slice, and returns whether there are several. */
+    private boolean divide(Turn current, boolean withSteps) {
+        if (!slices.maySplit()) {
+            return false;
+        }
+        BitCensus taken = current.tables.sampleBits(withSteps);
+        census = withSteps || census.markings().isEmpty() ? taken : new BitCensus(taken.markings(), census.changes());
+        parts = census.divide(PARTS_PER_SPLIT);
+        return parts.lastOwner() > 0;
     }
 
     private void split(Slice slice) {
-        slices.split(slice);
-        LOG.debug("{} slices", slices.all().size());
+        if (parts.lastOwner() > 0) {
+            slices.split(slice, parts);
+            LOG.debug("{} slices", slices.all().size());
+        }
+    }
+
+    private void endTurn() {
+        if (turn != null) {
+            keepSightings();
+            Turn ended = turn;
+            turn = null;
+            ended.close();
+        }
     }
 
     private void keepSightings() {
@@ -143,16 +165,8 @@ final class Swapper implements AutoCloseable {
         }
     }
 
-    private void closeSorter() {
-        if (sorter != null) {
-            sorter.close();
-            sorter = null;
-        }
-    }
-
     @Override
     public void close() {
-        closeSorter();
         endTurn();
     }
 }

@@ -8,13 +8,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
+import org.reachline.shard.BitCensus;
 import org.reachline.shard.MarkingList;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.RoundWork;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
-import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SliceTree;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
@@ -27,7 +29,7 @@ import org.reachline.task.MemoryAccount;
  *
  * <p>Adding a set twice changes nothing, so each state is new, and can be counted, just once. See {@link CountingPlan}.
  */
-final class ClockSetShards implements Shards {
+final class ClockSetShards implements MemoryShards {
     /** Work is counted in words of new nodes. A visit and a move cost about this much besides. */
     private static final int WORK_PER_VISIT = 4;
 
@@ -57,7 +59,7 @@ final class ClockSetShards implements Shards {
     private @Nullable StoreCursor uncounted;
 
     /** Closing it closes the account. */
-    ClockSetShards(MarkingCodec codec, MemoryAccount memory, long seed, Portions portions) {
+    ClockSetShards(MarkingCodec codec, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
@@ -68,7 +70,7 @@ final class ClockSetShards implements Shards {
         counting = new CountingPlan(graph, goals, memory);
         store = new MarkingStore(graph, seed, counting, memory);
         router = new Router(graph, store, portions.batchBytes(), memory);
-        growth = new GrowthWatch(graph);
+        this.growth = growth;
         thin = new ThinSets(graph, store, router, memory, portions.work());
         lister = new MarkingLister(graph);
         roots = keep -> {
@@ -81,6 +83,16 @@ final class ClockSetShards implements Shards {
     public void assign(ShardMap map, int self) {
         store.frontier.endRounds();
         router.assign(map, self);
+    }
+
+    @Override
+    public void confine(SliceTree slices) {
+        router.confine(slices);
+    }
+
+    @Override
+    public BitCensus sampleBits(boolean withSteps) {
+        return BitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
     }
 
     @Override
@@ -123,7 +135,7 @@ final class ClockSetShards implements Shards {
         if (!firstVisits.isEmpty()) {
             goals.seeMarkings(firstVisits);
             // Only finitely many markings lie below any bound, so a sample of them shows growth.
-            growth.see(sources, firstVisits.getInt(0));
+            growth.see(graph, sources, firstVisits.getInt(0));
         }
         graph.findMoves(sources, moves);
         boolean asSets = !thin.expand(sources);

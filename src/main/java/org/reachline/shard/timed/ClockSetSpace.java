@@ -6,9 +6,9 @@ import org.reachline.encoding.Unboundedness;
 import org.reachline.model.State;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Division;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
-import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
@@ -24,6 +24,7 @@ public final class ClockSetSpace implements StateSpace {
     private static final double WORK_PER_MESSAGE = 60;
 
     private final Nets nets;
+    private final GrowthWatch growth;
     private final Portions portions;
     private @Nullable MarkingCodec open;
 
@@ -34,6 +35,7 @@ public final class ClockSetSpace implements StateSpace {
     public ClockSetSpace(Task task, Portions portions) {
         this.portions = portions;
         nets = new Nets(task);
+        growth = new GrowthWatch(nets);
     }
 
     @Override
@@ -54,10 +56,10 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool pool, long seed) {
+    public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
         MemoryAccount memory = new MemoryAccount(pool);
         try {
-            return new ClockSetShards(codecOf(encoding), memory, seed, portions);
+            return new ClockSetShards(codecOf(encoding), growth, memory, seed, portions);
         } catch (RuntimeException | Error failure) {
             memory.close();
             throw failure;
@@ -75,11 +77,6 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return new Division(currentFunction, WorkMeter.shares(samples));
-    }
-
-    @Override
-    public byte[] divideCoarsely(List<Sample> samples, int owners) {
-        return new byte[0];
     }
 
     @Override

@@ -9,17 +9,17 @@ import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
 import org.reachline.symbolic.marking.Field;
 
-/** Asks whether the task is unbounded each time that a place reaches a new order of magnitude. One thread uses it. */
+/**
+ * Asks whether the task is unbounded each time that a place reaches a new order of magnitude. Asking is slow, so all of a
+ * task's tables on a node share one. Thread-safe.
+ */
 final class GrowthWatch {
     private static final int FIRST_EXCESS = 64;
     private static final int FACTOR = 16;
 
-    private final SetGraph graph;
-    private long threshold;
+    private volatile long threshold;
 
-    GrowthWatch(SetGraph graph) {
-        this.graph = graph;
-        Nets nets = graph.codec().nets();
+    GrowthWatch(Nets nets) {
         threshold = FIRST_EXCESS
                 + (long) IntStream.range(0, nets.size())
                         .flatMap(configuration ->
@@ -29,15 +29,15 @@ final class GrowthWatch {
     }
 
     /** Sees a reachable source. Throws {@link org.reachline.task.NoVerdictException} if it finds the proof. */
-    void see(StateSets states, int source) {
+    void see(SetGraph graph, StateSets states, int source) {
         int at = source * states.words;
         for (Field counter : graph.codec()
                 .fields(graph.codec().configurationOf(states.markings, at))
                 .counters()) {
             if (counter.valueIn(states.markings, at) > threshold) {
-                threshold = (long) FACTOR * counter.valueIn(states.markings, at);
                 Unboundedness.check(
                         graph.codec().nets(), List.of(graph.pick(states, source, states.sets[source], _ -> true)));
+                threshold = (long) FACTOR * counter.valueIn(states.markings, at);
             }
         }
     }

@@ -6,9 +6,11 @@ import static org.reachline.clocks.Sets.EMPTY;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
+import org.reachline.shard.SliceTree;
 import org.reachline.store.NumberReader;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.Moves;
@@ -36,6 +38,7 @@ final class Router implements ClockSets.Roots {
 
     private short[] owners = {};
     private int self = -1;
+    private @Nullable SliceTree slices;
 
     Router(SetGraph graph, MarkingStore store, int batchBytes, MemoryAccount memory) {
         this.store = store;
@@ -61,6 +64,11 @@ final class Router implements ClockSets.Roots {
         if (!leavingGroups.isEmpty()) {
             store.releasePending(this::isForeign, this::passOn);
         }
+    }
+
+    /** See {@link org.reachline.shard.MemoryShards#confine}. */
+    void confine(SliceTree tree) {
+        slices = tree;
     }
 
     /** Takes the images of some moves. */
@@ -123,8 +131,9 @@ final class Router implements ClockSets.Roots {
     private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
         long hash = codec.hash(offers.markings, at);
         int shard = ShardFunction.shardOf(clockHash, hash);
-        if (isForeign(shard)) {
-            passOn(offers.markings, at, shard, visited, pending);
+        int owner = slices == null || isForeign(shard) ? owners[shard] : slices.ownerOf(offers.markings, at);
+        if (owner != self) {
+            outbox.add(owner, offers.markings, at, visited, sets.diagrams().intern(pending));
             return;
         }
         if (visited != EMPTY) {

@@ -104,6 +104,30 @@ final class LocalRunnerTest {
     }
 
     @Test
+    void aTaskThatLostAFileRunsAgain() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            fail(attempts.get(0).take(), new InterruptedAttemptException("a file is damaged"));
+            answer(attempts.get(0).take(), ANSWER);
+            assertThat(run.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
+    void aTaskThatKeepsLosingFilesFailsWithTheCauseAndLeavesNone() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            for (int attempt = 0; attempt < 3; attempt++) {
+                fail(attempts.get(0).take(), new InterruptedAttemptException("a file is damaged"));
+            }
+            assertThatThrownBy(run.answer()::join)
+                    .hasCauseInstanceOf(NoVerdictException.class)
+                    .hasRootCauseMessage("gave up after 3 attempts: a file is damaged");
+            assertThat(discarded.take()).isZero();
+        }
+    }
+
+    @Test
     void aSpeculativeTaskGivesWayToANeededOneAndRunsAgainAfterIt() throws InterruptedException {
         stepMillis = 200;
         try (LocalRunner runner = runner(1)) {

@@ -28,6 +28,7 @@ final class Coverage {
         WORKED_IN_ROUNDS,
         SPILLED,
         MOVED_SPILLED_SHARDS,
+        DIVIDED_SPILLED_GROUP,
         SAVED_SPILLED_SHARDS
     }
 
@@ -67,6 +68,11 @@ final class Coverage {
         if (spilledFiles > 0) {
             reached.add(Feature.SPILLED);
             note(Feature.MOVED_SPILLED_SHARDS, order instanceof Order.Assign);
+            note(
+                    Feature.DIVIDED_SPILLED_GROUP,
+                    order instanceof Order.Assign assign
+                            && assign.owners().size() > 1
+                            && assign.map().function().length > 0);
             note(Feature.SAVED_SPILLED_SHARDS, order instanceof Order.Save);
         }
         if (order instanceof Order.Join && !called.add(List.of(envelope.attempt(), (long) envelope.to()))) {

@@ -5,25 +5,25 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
-import org.reachline.shard.Shards;
+import org.reachline.shard.MemoryShards;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 
 /** Tables that make a small model run out of memory in the middle of any work, as a large one would. */
 final class DemandingShards extends AbstractInvocationHandler {
-    private final Shards real;
+    private final MemoryShards real;
     private final MemoryAccount memory;
     private final long bytesPerState;
     private boolean owning;
 
-    private DemandingShards(Shards real, MemoryPool pool, long bytesPerState) {
+    private DemandingShards(MemoryShards real, MemoryPool pool, long bytesPerState) {
         this.real = real;
         memory = new MemoryAccount(pool);
         this.bytesPerState = bytesPerState;
     }
 
-    static Shards of(Shards real, MemoryPool pool, long bytesPerState) {
-        return Reflection.newProxy(Shards.class, new DemandingShards(real, pool, bytesPerState));
+    static MemoryShards of(MemoryShards real, MemoryPool pool, long bytesPerState) {
+        return Reflection.newProxy(MemoryShards.class, new DemandingShards(real, pool, bytesPerState));
     }
 
     @Override
@@ -36,7 +36,7 @@ final class DemandingShards extends AbstractInvocationHandler {
         }
         switch (method.getName()) {
             case "assign" -> owning = (int) arguments[1] >= 0;
-            case "absorb", "expand" -> {
+            case "absorb", "reload", "expand" -> {
                 memory.close();
                 memory.take(
                         owning ? bytesPerState * Arrays.stream(real.states()).sum() : 0);

@@ -60,7 +60,7 @@ final class Simulation {
                 2 << random.nextInt(4),
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
-                Duration.ofHours(1).toNanos());
+                Integer.MAX_VALUE);
         int machines = 1 + random.nextInt(nodeCount);
         peers = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))

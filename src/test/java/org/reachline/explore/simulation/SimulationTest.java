@@ -38,6 +38,7 @@ class SimulationTest {
             Map.entry(Coverage.Feature.LED_WITHOUT_THREADS, 30),
             Map.entry(Coverage.Feature.SPILLED, 6),
             Map.entry(Coverage.Feature.MOVED_SPILLED_SHARDS, 6),
+            Map.entry(Coverage.Feature.DIVIDED_SPILLED_GROUP, 4),
             Map.entry(Coverage.Feature.SAVED_SPILLED_SHARDS, 6));
 
     @Test

@@ -6,9 +6,9 @@ import java.util.SplittableRandom;
 import org.reachline.encoding.PackedGraphs;
 import org.reachline.model.State;
 import org.reachline.shard.Division;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
-import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
 import org.reachline.shard.packed.PackedSpace;
 import org.reachline.shard.timed.ClockSetSpace;
@@ -60,7 +60,7 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     }
 
     @Override
-    public Shards newShards(byte[] encoding, MemoryPool memory, long seed) {
+    public MemoryShards newShards(byte[] encoding, MemoryPool memory, long seed) {
         return DemandingShards.of(real.newShards(encoding, memory, seed), memory, bytesPerState);
     }
 
@@ -72,11 +72,6 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return real.divide(samples, owners, currentFunction);
-    }
-
-    @Override
-    public byte[] divideCoarsely(List<Sample> samples, int owners) {
-        return real.divideCoarsely(samples, owners);
     }
 
     @Override

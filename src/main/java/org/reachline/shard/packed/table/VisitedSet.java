@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.task.MemoryPool;
 
@@ -104,6 +105,19 @@ public final class VisitedSet implements AutoCloseable {
             siftedTable++;
             siftedSlot = 0;
         }
+    }
+
+    /** Shows about this many states, if it has them. Their keys come first, so they are as good as random. */
+    public void sample(int count, Consumer<long[]> action) {
+        int[] left = {count};
+        for (startSifting(); sifting() && left[0] > 0; ) {
+            sift(left[0], state -> {
+                action.accept(state);
+                left[0]--;
+                return false;
+            });
+        }
+        siftedTable = TABLES;
     }
 
     private void makeRoom(int block) {

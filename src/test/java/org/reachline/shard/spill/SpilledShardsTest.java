@@ -1,0 +1,144 @@
+package org.reachline.shard.spill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.group.Limits;
+import org.reachline.graph.OutgrownException;
+import org.reachline.graph.Tally;
+import org.reachline.shard.Portions;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.StateSpace;
+import org.reachline.shard.packed.PackedSpace;
+import org.reachline.shard.timed.ClockSetSpace;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+
+/** One owner with real tables, in a pool that holds only a small part of them. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SpilledShardsTest {
+    private final MemoryPool pool = new MemoryPool(2 << 20);
+    private final Files files = new Files();
+    private int freeSwaps = Limits.DEFAULT.freeSwaps();
+    private int turns;
+
+    private static final class Files implements SpillFiles {
+        final Map<Long, byte[]> contents = new HashMap<>();
+
+        @Override
+        public void write(long number, byte[] content) {
+            contents.put(number, content);
+        }
+
+        @Override
+        public byte[] read(long number) {
+            return contents.get(number);
+        }
+
+        @Override
+        public void delete(long number) {
+            contents.remove(number);
+        }
+    }
+
+    @AfterEach
+    void nothingIsLeft() {
+        assertThat(files.contents).isEmpty();
+        assertThat(pool.usedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongChainTakesFewTurns(boolean asSets) {
+        Tally tally = explore(counters(1, 1_000_000, asSets));
+        assertThat(tally.states()).isEqualTo(1_000_000);
+        assertThat(tally.edges()).isEqualTo(999_999);
+        assertThat(turns).isBetween(8, 1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWideGraphIsCountedExactly(boolean asSets) {
+        Tally tally = explore(counters(4, 32, asSets));
+        assertThat(tally.states()).isEqualTo(32 * 32 * 32 * 32);
+        assertThat(tally.edges()).isEqualTo(4 * 31 * 32 * 32 * 32);
+        assertThat(turns).isBetween(8, 1_000);
+    }
+
+    @Test
+    void slicesMakeDoWithWhatOthersLeave() {
+        pool.reserve(1 << 20);
+        Tally tally = explore(counters(3, 64, true));
+        pool.release(1 << 20);
+        assertThat(tally.states()).isEqualTo(64 * 64 * 64);
+    }
+
+    @Test
+    void anEndlessSearchThatKeepsChangingItsSliceIsGivenUp() {
+        StateSpace space = new ClockSetSpace(Task.of(Models.parse("""
+                module Batch {
+                  place a = 1, b, fill = 1, drain
+                  transition move : a[1,inf] -> b when fill
+                  transition flip : fill[1,inf] -> drain + b when not a
+                  transition back : b[1,inf] -> a when drain
+                  transition flop : drain[1,inf] -> fill when not b
+                }
+                configuration C { instance m : Batch }
+                """)));
+        freeSwaps = 1;
+        assertThatThrownBy(() -> explore(space))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessage("out of memory, and far too slow with its states on disk");
+    }
+
+    /** Returns counters that run down independently. As sets, their markings have one state each. */
+    private static StateSpace counters(int count, int side, boolean asSets) {
+        Task task = Task.of(Models.parse(
+                "module Counter { place left = %d, done  transition t : left -> done }\n".formatted(side - 1)
+                        + IntStream.range(0, count)
+                                .mapToObj("instance c%d : Counter"::formatted)
+                                .collect(Collectors.joining("\n", "configuration C { ", " }"))));
+        return asSets ? new ClockSetSpace(task, new Portions(1 << 15, 1 << 16)) : new PackedSpace(task);
+    }
+
+    private Tally explore(StateSpace space) {
+        for (byte[] encoding = space.chooseEncoding(); ; ) {
+            try {
+                return explore(space, encoding);
+            } catch (OutgrownException e) {
+                encoding = space.widen(encoding, e.source());
+            }
+        }
+    }
+
+    private Tally explore(StateSpace space, byte[] encoding) {
+        turns = 0;
+        try (SpilledShards shards = new SpilledShards(
+                1, () -> space.newShards(encoding, pool, turns++), files, new SpillBudget(pool, 1, freeSwaps))) {
+            shards.assign(ShardMap.even(new byte[0], 1), 0);
+            shards.addEntries();
+            while (shards.expand()) {
+                assertThat(shards.hasOutgoing()).isFalse();
+            }
+            Optional<List<Tally>> tallies = Optional.empty();
+            while (tallies.isEmpty()) {
+                tallies = shards.countSome();
+            }
+            assertThat(shards.states()).containsExactly(tallies.get().getFirst().states());
+            return tallies.get().getFirst();
+        }
+    }
+}

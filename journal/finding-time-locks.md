@@ -14,7 +14,8 @@ without using which transitions never fire.
 | Also no open window | 28 | 131 | 16 |
 | Also cases for constant places and for state machines | 0 | 0 | 16 |
 
-Windows gained nothing: what remained were pairs such as `rise when p` and `drop when not p`. The proof takes 2 to 45 ms for a night's model, and up to 360 ms for 40
+Windows gained nothing: what remained were pairs such as `rise when p` and `drop when not p`. A debouncer's `rise` takes no token, and stayed until the
+proof also dropped what puts tokens that the loop never takes. It succeeds on all 590 valid models of six full nights of 100 revisions. It takes 2 to 45 ms for a night's model, and up to 360 ms for 40
 configurations of a transfer line, in a new JVM. In the FESTO plants, the loops that remain run through a controller, its sensors and its plant at once. Cases within cases might settle them, and were not tried.
 
 ## The search

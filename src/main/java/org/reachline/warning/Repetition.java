@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.reachline.model.Transition;
 
-/** What the structure of a net alone says about which of its transitions can fire for ever. */
+/** What the structure of a net alone says about which of its transitions can fire for ever, among finitely many states. */
 public final class Repetition {
     /** Stopping early leaves more transitions in doubt, which is safe. */
     private static final int MOST_ROUNDS = 64;
@@ -30,23 +30,31 @@ public final class Repetition {
         Repetition repetition = new Repetition(transitions, new BitSet());
         some.stream().filter(candidate).forEach(repetition.repeatable::set);
         int rounds = 0;
-        while (rounds < MOST_ROUNDS && repetition.dropUnsupplied()) {
+        while (rounds < MOST_ROUNDS && repetition.dropUnbalanced()) {
             rounds++;
         }
         return repetition.repeatable;
     }
 
-    /** Drops the transitions whose tokens or events the others cannot supply, and tells whether there were any. */
-    private boolean dropUnsupplied() {
+    /** Drops the transitions whose tokens or events the others cannot supply, or whose tokens they cannot take away, and tells whether there were any. */
+    private boolean dropUnbalanced() {
         BitSet refilled = new BitSet();
+        BitSet drained = new BitSet();
         for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
             for (Transition.Put put : transitions.get(index).puts()) {
                 refilled.set(put.place());
             }
+            for (Transition.Take take : transitions.get(index).takes()) {
+                drained.set(take.place());
+            }
         }
         int before = repeatable.cardinality();
         for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
-            repeatable.set(index, isSupplied(transitions.get(index), refilled));
+            Transition transition = transitions.get(index);
+            repeatable.set(
+                    index,
+                    isSupplied(transition, refilled)
+                            && transition.puts().stream().allMatch(put -> drained.get(put.place())));
         }
         return repeatable.cardinality() < before;
     }

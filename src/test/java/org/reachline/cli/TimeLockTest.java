@@ -42,11 +42,14 @@ final class TimeLockTest {
         check(FORGOTTEN_GUARD, lamps, "allow no_time_lock in Cell", "--json").expect(0);
     }
 
-    @Test
-    void guardsThatExcludeEachOtherProveThereIsNoneAtAnySize() throws IOException {
-        assertThat(check(FORGOTTEN_GUARD + " when not down", 30, "", "--json")
-                        .expect(0)
-                        .out())
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                FORGOTTEN_GUARD + " when not down",
+                "transition rise : -> b when down and not b  transition drop : b -> when not down"
+            })
+    void guardsThatExcludeEachOtherProveThereIsNoneAtAnySize(String monitor) throws IOException {
+        assertThat(check(monitor, 30, "", "--json").expect(0).out())
                 .contains("\"name\":\"no_time_lock\",\"holds\":true");
     }
 

@@ -8,13 +8,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
+import org.reachline.shard.BitCensus;
 import org.reachline.shard.MarkingList;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.RoundWork;
 import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
-import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SliceTree;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
@@ -25,9 +27,9 @@ import org.reachline.task.MemoryAccount;
  * One owner's markings, and the path of each set through it: offered to its marking, reduced to what is new, expanded,
  * and offered again, here or by a batch to another owner.
  *
- * <p>Adding a set twice changes nothing, so states and edges are counted once, at the end.
+ * <p>Adding a set twice changes nothing, so each state is new, and can be counted, just once. See {@link CountingPlan}.
  */
-final class ClockSetShards implements Shards {
+final class ClockSetShards implements MemoryShards {
     /** Work is counted in words of new nodes. A visit and a move cost about this much besides. */
     private static final int WORK_PER_VISIT = 4;
 
@@ -47,7 +49,7 @@ final class ClockSetShards implements Shards {
     private final GoalWatch goals;
     private final GrowthWatch growth;
     private final ThinSets thin;
-    private final EdgeCensus census;
+    private final CountingPlan counting;
     private final MarkingLister lister;
     private final WorkMeter meter = new WorkMeter();
     private final int[] shards = new int[StateSets.CAPACITY];
@@ -57,19 +59,19 @@ final class ClockSetShards implements Shards {
     private @Nullable StoreCursor uncounted;
 
     /** Closing it closes the account. */
-    ClockSetShards(MarkingCodec codec, MemoryAccount memory, long seed, Portions portions) {
+    ClockSetShards(MarkingCodec codec, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
         diagrams = graph.sets().diagrams();
-        store = new MarkingStore(graph, seed, memory);
-        router = new Router(graph, store, portions.batchBytes(), memory);
         sources = graph.newSources(StateSets.CAPACITY);
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
-        growth = new GrowthWatch(graph);
+        counting = new CountingPlan(graph, goals, memory);
+        store = new MarkingStore(graph, seed, counting, memory);
+        router = new Router(graph, store, portions.batchBytes(), memory);
+        this.growth = growth;
         thin = new ThinSets(graph, store, router, memory, portions.work());
-        census = new EdgeCensus(graph);
         lister = new MarkingLister(graph);
         roots = keep -> {
             store.update(keep);
@@ -84,6 +86,16 @@ final class ClockSetShards implements Shards {
     }
 
     @Override
+    public void confine(SliceTree slices) {
+        router.confine(slices);
+    }
+
+    @Override
+    public BitCensus sampleBits(boolean withSteps) {
+        return BitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
+    }
+
+    @Override
     public void addEntries() {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
@@ -92,6 +104,7 @@ final class ClockSetShards implements Shards {
     public void absorb(byte[] batch) {
         collectIfDue();
         router.absorb(batch);
+        counting.countRestored(sources, moves);
     }
 
     @Override
@@ -122,15 +135,20 @@ final class ClockSetShards implements Shards {
         if (!firstVisits.isEmpty()) {
             goals.seeMarkings(firstVisits);
             // Only finitely many markings lie below any bound, so a sample of them shows growth.
-            growth.see(sources, firstVisits.getInt(0));
+            growth.see(graph, sources, firstVisits.getInt(0));
         }
         graph.findMoves(sources, moves);
-        goals.seekDeadlocks();
         boolean asSets = !thin.expand(sources);
         if (asSets) {
+            boolean counts = counting.chooseEarly(sources);
             graph.findImages(sources, moves);
+            if (counts) {
+                counting.countExpanded(sources, moves, store);
+            }
             router.route(sources, moves);
         }
+        goals.seekDeadlocks();
+        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count, store);
         long work = adapt(count, diagrams.work() - before);
         if (asSets) {
             thin.record(sources, work);
@@ -187,8 +205,11 @@ final class ClockSetShards implements Shards {
 
     @Override
     public Optional<List<Tally>> countSome() {
-        StoreCursor cursor = uncounted == null ? new StoreCursor(store) : uncounted;
-        uncounted = cursor;
+        if (uncounted == null) {
+            counting.beginEnd(store);
+            uncounted = new StoreCursor(store, group -> lister.isListing() || !counting.isSkipped(group));
+        }
+        StoreCursor cursor = uncounted;
         for (long work = 0; work < portions.work(); ) {
             collectIfDue();
             sources.size = 0;
@@ -196,18 +217,21 @@ final class ClockSetShards implements Shards {
                 sources.add(cursor.markings, cursor.at, cursor.visited);
             }
             if (sources.size == 0) {
-                return Optional.of(census.tallies());
+                return Optional.of(counting.tallies(store));
             }
             work += countSources();
         }
         return Optional.empty();
     }
 
-    /** Returns the work. */
+    /** Returns the work. Groups that were counted during the search come here only to be listed. */
     private long countSources() {
         long before = diagrams.work();
         graph.findMoves(sources, moves);
-        census.add(sources, moves);
+        diagrams.prefetch(sources.sets, sources.size);
+        if (counting.choose(sources)) {
+            counting.count(sources, moves);
+        }
         for (int index = 0; index < sources.size; index++) {
             lister.add(sources, index, goals.seekStandstill(index));
         }

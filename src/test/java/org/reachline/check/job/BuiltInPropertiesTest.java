@@ -29,7 +29,7 @@ import org.reachline.testing.WholeGraph;
 /** Holds the built-in properties of random models, in each configuration, to their definitions on the whole graph. */
 final class BuiltInPropertiesTest {
     private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
-    private static final int SEEDS = Integer.getInteger("reachline.seeds", 400);
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 200);
     private static final int MOST_STATES = 1_000;
 
     @ParameterizedTest

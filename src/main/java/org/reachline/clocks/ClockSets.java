@@ -236,7 +236,7 @@ public final class ClockSets {
     }
 
     public SetReader newReader() {
-        return new SetReader(this, unique, stack);
+        return new SetReader(this, store, stack);
     }
 
     /** Returns a measure of all the work so far: the words of the nodes that were made. */

@@ -7,16 +7,17 @@ import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import org.reachline.store.NumberReader;
 
-/** Reads the sets that one {@link SetWriter} wrote, in their order, and interns them. */
+/** Reads the sets that one {@link SetWriter} wrote, in their order. They are not interned. */
 public final class SetReader implements ClockSets.Roots {
     private final ClockSets sets;
-    private final UniqueNodes unique;
+    private final NodeStore store;
     private final EntryStack stack;
     private final IntArrayList known = new IntArrayList();
+    private int internedCount;
 
-    SetReader(ClockSets sets, UniqueNodes unique, EntryStack stack) {
+    SetReader(ClockSets sets, NodeStore store, EntryStack stack) {
         this.sets = sets;
-        this.unique = unique;
+        this.store = store;
         this.stack = stack;
     }
 
@@ -27,10 +28,17 @@ public final class SetReader implements ClockSets.Roots {
             return read(first, in);
         }
         int label = readLabel.getAsInt();
-        return remember(sets.intern(sets.label(read(in), label)));
+        return remember(sets.label(read(in), label));
     }
 
-    /** It goes on after a collection in which it was a root. */
+    /** Lets it go on after a {@link ClockSets#tidy}. That is quick once the sets that it has read are interned. */
+    public void internKnown() {
+        for (; internedCount < known.size(); internedCount++) {
+            known.set(internedCount, sets.intern(known.getInt(internedCount)));
+        }
+    }
+
+    /** After {@link #internKnown}, it goes on after a collection in which it was a root. */
     @Override
     public void update(IntUnaryOperator keep) {
         known.replaceAll(keep);
@@ -58,7 +66,7 @@ public final class SetReader implements ClockSets.Roots {
             end += shape >>> 1;
             stack.append(base, end, (shape & 1) == 1 ? EMPTY : read(in));
         }
-        return remember(unique.intern(stack, base));
+        return remember(store.make(stack, base));
     }
 
     private int remember(int set) {

@@ -35,13 +35,6 @@ final class UniqueNodes {
         store.prefetch(candidates, hashCount);
     }
 
-    /** Pops the entries from {@code base} on, which are those of a node with no young child, and returns that node. */
-    int intern(EntryStack source, int base) {
-        int length = source.top - base;
-        source.top = base;
-        return intern(source.entries, base, length, (int) NodeStore.hash(source.entries, base, length));
-    }
-
     /** Returns the node with some entries, which have no young child. */
     int intern(long[] entries, int base, int length, int hash) {
         int mask = slots.length - 1;

@@ -282,6 +282,7 @@ class ClockSetsTest {
                 assertThat(other.sets.labelOf(read)).isEqualTo(8);
                 other.assertMembers(other.sets.unlabel(read), vectors);
                 other.sets.intern(other.diagram(other.vectors()));
+                reader.internKnown();
                 other.sets.collect(reader);
             }
             assertThat(length).isLessThanOrEqualTo(2);

@@ -8,9 +8,14 @@ import org.reachline.clocks.SetReader;
 import org.reachline.store.NumberReader;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.Layouts;
+import org.reachline.symbolic.StateSets;
 
 /** Reads the markings and sets that one {@link BatchWriter} wrote, in their order. */
 final class BatchReader implements ClockSets.Roots {
+    /** So many new nodes stay in the processor's cache until they are interned. */
+    private static final int WORK_AT_ONCE = 5_000;
+
+    private final ClockSets diagrams;
     private final Layouts layouts;
     private final SetReader sets;
     private final int words;
@@ -21,7 +26,8 @@ final class BatchReader implements ClockSets.Roots {
     BatchReader(LabelledSets store, int words) {
         this.words = words;
         layouts = store.layouts();
-        sets = store.diagrams().newReader();
+        diagrams = store.diagrams();
+        sets = diagrams.newReader();
     }
 
     /** Turns to a batch whose beginning has been read. */
@@ -29,14 +35,21 @@ final class BatchReader implements ClockSets.Roots {
         in = batch;
     }
 
-    void readMarking(int[] markings, int at) {
-        for (int word = 0; word < words; word++) {
-            markings[at + word] = in.readWord();
+    /** Replaces some markings by the next few of the batch, with their pending sets and their visited sets, all interned. */
+    void readSome(StateSets into, int[] visited) {
+        long before = diagrams.work();
+        for (into.size = 0;
+                into.size < into.capacity() && !in.atEnd() && diagrams.work() - before < WORK_AT_ONCE;
+                into.size++) {
+            for (int word = 0; word < words; word++) {
+                into.markings[into.size * words + word] = in.readWord();
+            }
+            visited[into.size] = sets.readLabelled(in, readLayout);
+            into.sets[into.size] = sets.readLabelled(in, readLayout);
         }
-    }
-
-    int readSet() {
-        return sets.readLabelled(in, readLayout);
+        diagrams.internAll(visited, into.size);
+        diagrams.internAll(into.sets, into.size);
+        sets.internKnown();
     }
 
     @Override

@@ -30,7 +30,12 @@ final class Router implements ClockSets.Roots {
     private final MarkingStore store;
     private final Outbox outbox;
     private final Offers offers = new Offers();
+
+    /** The images for other owners that wait to be interned together. Their markings lie among those of the offers. */
+    private final Offers departures = new Offers();
+
     private final StateSets arrived;
+    private final int[] arrivedVisited = new int[StateSets.CAPACITY];
     private final Int2ObjectOpenHashMap<BatchReader> readersBySender = new Int2ObjectOpenHashMap<>();
 
     /** The groups that still hold markings of shards which this owner has lost. */
@@ -78,12 +83,14 @@ final class Router implements ClockSets.Roots {
             boolean otherGroup = moves.clockHashes[move] != from.clockHash(moves.sources[move]);
             route(move * words, moves.clockHashes[move], EMPTY, moves.images[move], otherGroup);
         }
+        passOnDepartures();
         store.offer(offers);
     }
 
     void route(int[] marking, int set) {
         offers.markings = marking;
         route(0, codec.clockHash(marking, 0), EMPTY, set, false);
+        passOnDepartures();
         store.offer(offers);
     }
 
@@ -97,9 +104,10 @@ final class Router implements ClockSets.Roots {
         reader.open(in);
         offers.markings = arrived.markings;
         while (!in.atEnd()) {
-            for (int at = 0; at < arrived.markings.length && !in.atEnd(); at += words) {
-                reader.readMarking(arrived.markings, at);
-                route(at, codec.clockHash(arrived.markings, at), reader.readSet(), reader.readSet(), false);
+            reader.readSome(arrived, arrivedVisited);
+            for (int index = 0; index < arrived.size; index++) {
+                int at = index * words;
+                route(at, codec.clockHash(arrived.markings, at), arrivedVisited[index], arrived.sets[index], false);
             }
             store.offer(offers);
             sets.diagrams().tidy();
@@ -131,9 +139,16 @@ final class Router implements ClockSets.Roots {
     private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
         long hash = codec.hash(offers.markings, at);
         int shard = ShardFunction.shardOf(clockHash, hash);
-        int owner = slices == null || isForeign(shard) ? owners[shard] : slices.ownerOf(offers.markings, at);
+        int owner = ownerOf(at, shard);
         if (owner != self) {
-            outbox.add(owner, offers.markings, at, visited, sets.diagrams().intern(pending));
+            if (ClockSets.isInterned(pending)) {
+                outbox.add(owner, offers.markings, at, visited, pending);
+            } else {
+                departures.add(at, hash, shard, pending, fromOtherGroup);
+            }
+            if (departures.isFull()) {
+                passOnDepartures();
+            }
             return;
         }
         if (visited != EMPTY) {
@@ -151,7 +166,20 @@ final class Router implements ClockSets.Roots {
         return owners[shard] != self;
     }
 
+    private int ownerOf(int at, int shard) {
+        return slices == null || isForeign(shard) ? owners[shard] : slices.ownerOf(offers.markings, at);
+    }
+
+    private void passOnDepartures() {
+        sets.diagrams().internAll(departures.sets, departures.size);
+        for (int index = 0; index < departures.size; index++) {
+            int at = departures.starts[index];
+            outbox.add(ownerOf(at, departures.shards[index]), offers.markings, at, EMPTY, departures.sets[index]);
+        }
+        departures.size = 0;
+    }
+
     private void passOn(int[] markings, int at, int shard, int visited, int pending) {
-        outbox.add(owners[shard], markings, at, visited, sets.diagrams().intern(pending));
+        outbox.add(owners[shard], markings, at, visited, pending);
     }
 }

@@ -27,6 +27,7 @@ final class Images {
     private final ShapeMemo counts;
     private final MemoPolicy policy;
     private final int[] unknown = new int[Prefetch.AT_ONCE];
+    private final int[] results = new int[Prefetch.AT_ONCE];
     private int computed;
 
     Images(LabelledSets labelled) {
@@ -44,14 +45,31 @@ final class Images {
         images.findRecords(from, from.records);
         computed = 0;
         for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
-            int count = recall(images, from, moves, start, 0);
-            for (int index = 0; index < count; index++) {
-                int move = unknown[index];
-                moves.edges[move] = answerOf(from, moves.sources[move], moves.effects[move]);
-            }
+            computeUnknown(from, moves, recall(images, from, moves, start, 0));
         }
         policy.record(moves.size, computed);
         moves.unpackAnswers();
+    }
+
+    /** Computes the answers for the {@link #unknown} moves. The images that are to be remembered are interned together. */
+    private void computeUnknown(StateSets from, Moves moves, int count) {
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            int move = unknown[index];
+            int image = computeImage(from, moves.sources[move], moves.effects[move]);
+            moves.edges[move] = image;
+            if (remembers(from, moves.sources[move])) {
+                unknown[kept] = move;
+                results[kept++] = image;
+            }
+        }
+        sets.internAll(results, kept);
+        for (int index = 0; index < kept; index++) {
+            int move = unknown[index];
+            int source = moves.sources[move];
+            long answer = recall(images, from.sets[source], from.shapes[source], topicOf(moves.effects[move]));
+            moves.edges[move] = answer != UNKNOWN ? answer : rememberImage(from, source, moves.effects[move], results[index]);
+        }
     }
 
     /** Counts the edges of some moves. */
@@ -93,7 +111,14 @@ final class Images {
 
     /** Whether a source passes a moment in the guard of an effect that is a test. */
     boolean passes(StateSets from, int source, int test) {
-        return answerOf(from, source, test) != EMPTY;
+        if (!remembers(from, source)) {
+            return computeImage(from, source, test) != EMPTY;
+        }
+        long answer = recall(images, from.sets[source], from.shapes[source], topicOf(test));
+        if (answer == UNKNOWN) {
+            answer = rememberImage(from, source, test, sets.intern(computeImage(from, source, test)));
+        }
+        return answer != EMPTY;
     }
 
     /** Whether answers about a source are remembered. */
@@ -137,24 +162,16 @@ final class Images {
         return actions.timing(sets.labelOf(set), shape);
     }
 
-    /** Returns a move's image, and above that its edges if those are known and few, or else 0. */
-    private long answerOf(StateSets from, int source, int effect) {
+    /** Returns a move's interned image, and above that its edges if those are known and few, or else 0. */
+    private long rememberImage(StateSets from, int source, int effect, int image) {
         int set = from.sets[source];
         Shape shape = from.shapes[source];
-        if (!remembers(from, source)) {
-            return computeImage(from, source, effect);
-        }
-        int record = images.findRecord(set, shape.id);
-        long answer = images.get(record, topicOf(effect));
-        if (answer == UNKNOWN) {
-            computed++;
-            answer = sets.intern(computeImage(from, source, effect));
-            long edges = answer != EMPTY && from.counted[source] ? computeEdges(set, shape, effect) : 0;
-            answer |= edges <= MOST_EDGES_BESIDE_IMAGE ? edges << ShapeMemo.SET_BITS : 0;
-            images.put(record, set, shape.id, topicOf(effect), answer);
-            if (edges > MOST_EDGES_BESIDE_IMAGE) {
-                remember(images, set, shape, topicOf(effect) | NUMBER, edges);
-            }
+        computed++;
+        long edges = image != EMPTY && from.counted[source] ? computeEdges(set, shape, effect) : 0;
+        long answer = image | (edges <= MOST_EDGES_BESIDE_IMAGE ? edges << ShapeMemo.SET_BITS : 0);
+        remember(images, set, shape, topicOf(effect), answer);
+        if (edges > MOST_EDGES_BESIDE_IMAGE) {
+            remember(images, set, shape, topicOf(effect) | NUMBER, edges);
         }
         return answer;
     }

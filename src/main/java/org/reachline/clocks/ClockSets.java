@@ -82,7 +82,7 @@ public final class ClockSets {
 
     /** Returns what {@link #addNew} does for this union and these new members. */
     public static long pair(int union, int fresh) {
-        return (long) union << Integer.SIZE | fresh;
+        return (long) union << Integer.SIZE | Integer.toUnsignedLong(fresh);
     }
 
     public static int unionOf(long added) {

@@ -118,10 +118,36 @@ final class Merger {
         if (offered == EMPTY || known == offered) {
             return pair(known, EMPTY);
         }
-        if (known == EMPTY && !isYoung(offered)) {
-            return pair(offered, offered);
+        if (known == EMPTY) {
+            int copy = isYoung(offered) ? copy(offered) : offered;
+            return pair(copy, copy);
         }
         return (known & offered & LEAF) != 0 ? addLeaf(known, offered) : request(known, offered);
+    }
+
+    /** Returns a young node's old copy, or the complement of the request for it, which the node keeps in its place. */
+    private int copy(int address) {
+        int copy = store.copyOf(address);
+        if (copy > 0 || isListed(copy)) {
+            return copy;
+        }
+        copy = list(EMPTY, address);
+        store.setCopy(address, copy);
+        return copy;
+    }
+
+    /** A request that was listed for a level above would be answered too late. */
+    private boolean isListed(int complement) {
+        return ~complement >= firstListed;
+    }
+
+    /** Returns the complement of a new request. */
+    private int list(int known, int offered) {
+        if (requestCount == requests.length) {
+            requests = memory.resize(requests, 2L * requestCount);
+        }
+        requests[requestCount] = pair(known, offered);
+        return ~requestCount++;
     }
 
     private long addLeaf(int known, int offered) {
@@ -132,20 +158,12 @@ final class Merger {
     private long request(int known, int offered) {
         long key = pair(known, offered) | onlyUnions;
         int slot = cache.slot(key);
-        if (cache.holds(slot, key)) {
-            long value = cache.value(slot);
-            // A request that was listed earlier would be answered too late.
-            if (value >= 0 || ~newOf(value) >= firstListed) {
-                return value;
-            }
+        if (cache.holds(slot, key) && (cache.value(slot) >= 0 || isListed(newOf(cache.value(slot))))) {
+            return cache.value(slot);
         }
-        if (requestCount == requests.length) {
-            requests = memory.resize(requests, 2L * requestCount);
-        }
-        int request = requestCount++;
-        requests[request] = pair(known, offered);
-        cache.put(slot, key, ~pair(request, request));
-        return ~pair(request, request);
+        int complement = list(known, offered);
+        cache.put(slot, key, pair(complement, complement));
+        return pair(complement, complement);
     }
 
     private void settle(int request, long result) {
@@ -163,13 +181,42 @@ final class Merger {
         for (int request = from; request < to; request++) {
             int known = unionOf(requests[request]);
             int offered = newOf(requests[request]);
-            int copy = known == EMPTY ? store.copyOf(offered) : EMPTY;
-            if (copy == EMPTY) {
-                draft(request, known, offered);
+            if (known == EMPTY) {
+                draftCopy(request, offered);
             } else {
-                settle(request, pair(copy, copy));
+                draft(request, known, offered);
             }
         }
+    }
+
+    private void draftCopy(int request, int address) {
+        long[] words = store.page(address);
+        int limit = limit(words, address);
+        int base = stack.begin(0, limit - first(address));
+        long[] entries = stack.entries;
+        int last = base;
+        int anyYoung = 0;
+        for (int index = first(address); index < limit; index++) {
+            long entry = words[index];
+            if (isYoung(child(entry))) {
+                entry = entry(end(entry), copy(child(entry)));
+                anyYoung = 1;
+            }
+            entries[++last] = entry;
+        }
+        addDraft(request, anyYoung, base + 1, last);
+    }
+
+    /** Returns where it lies. */
+    private int addDraft(int request, int waits, int unionBase, int unionLast) {
+        int at = draftsEnd;
+        draftsEnd += DRAFT_INTS;
+        drafts[at + REQUEST] = request;
+        drafts[at + WAITS] = waits;
+        drafts[at + UNION_BASE] = unionBase;
+        drafts[at + UNION_LAST] = unionLast;
+        stack.top = unionLast + 1;
+        return at;
     }
 
     /** Merges only the offered values. The known entries around them are copied, unless it is clear that nothing is new. */
@@ -212,15 +259,10 @@ final class Merger {
             settle(request, pair(known, EMPTY));
             return;
         }
-        int at = draftsEnd;
-        draftsEnd += DRAFT_INTS;
-        drafts[at + REQUEST] = request;
+        union = Sets.appendAll(entries, union, leftWords, left, leftLimit);
+        int at = addDraft(request, (int) (anyRequest >>> 63), newBase + room + (from == 0 ? 1 : 0), union);
         drafts[at + NEW_BASE] = newBase;
         drafts[at + NEW_LAST] = fresh;
-        drafts[at + UNION_BASE] = newBase + room + (from == 0 ? 1 : 0);
-        drafts[at + UNION_LAST] = Sets.appendAll(entries, union, leftWords, left, leftLimit);
-        drafts[at + WAITS] = (int) (anyRequest >>> 63);
-        stack.top = drafts[at + UNION_LAST] + 1;
     }
 
     /** Gives their results to the drafts from one on, whose own requests are answered. */
@@ -281,13 +323,14 @@ final class Merger {
 
     private void finish(long[] entries, int at, int union) {
         int request = drafts[at + REQUEST];
-        int fresh = union;
+        int offered = newOf(requests[request]);
         if (unionOf(requests[request]) == EMPTY) {
-            store.setCopy(newOf(requests[request]), union);
+            store.setCopy(offered, union);
+            requests[request] = pair(union, union);
         } else if (onlyUnions == 0) {
-            int offered = newOf(requests[request]);
-            fresh = store.remake(offered, entries, drafts[at + NEW_BASE], drafts[at + NEW_LAST]);
+            settle(request, pair(union, store.remake(offered, entries, drafts[at + NEW_BASE], drafts[at + NEW_LAST])));
+        } else {
+            settle(request, pair(union, union));
         }
-        settle(request, pair(union, fresh));
     }
 }

@@ -146,7 +146,8 @@ final class NodeStore {
     }
 
     void setCopy(int address, int copy) {
-        page(address)[offset(address)] |= copy;
+        long[] words = page(address);
+        words[offset(address)] = Sets.entry(end(words[offset(address)]), copy);
     }
 
     /** Returns the number of a set's members. Throws {@link ArithmeticException} if they overflow a long. */

@@ -52,9 +52,12 @@ public final class Sets {
 
     /** Appends some entries of a node, and returns the index of the last. */
     static int appendAll(long[] entries, int last, long[] words, int from, int limit) {
-        int at = last;
-        for (int index = from; index < limit; index++) {
-            at = append(entries, at, end(words[index]), child(words[index]));
+        if (from == limit) {
+            return last;
+        }
+        int at = append(entries, last, end(words[from]), child(words[from]));
+        for (int index = from + 1; index < limit; index++) {
+            entries[++at] = words[index];
         }
         return at;
     }

@@ -30,7 +30,6 @@ public final class ClockSets {
     private final long[] interning = new long[Prefetch.AT_ONCE];
     private final Unions unions;
     private final Projector projector;
-    private final Ceilings ceilings;
     private final TimeElapse elapse;
     private final MomentCounter counter;
     private final CacheSize cacheSize = new CacheSize();
@@ -47,7 +46,6 @@ public final class ClockSets {
         merger = new Merger(store, unique, memory);
         unions = new Unions(store, stack, memory);
         projector = new Projector(store, stack, unions, memory);
-        ceilings = new Ceilings(store, memory);
         elapse = new TimeElapse(store, stack, unions, memory);
         counter = new MomentCounter(store, memory);
     }
@@ -98,14 +96,7 @@ public final class ClockSets {
 
     public int project(int set, Projection projection) {
         cacheSize.countOperation();
-        if (set == EMPTY || ceilings.exclude(set, projection)) {
-            return EMPTY;
-        }
-        int image = projector.project(set, projection, 0);
-        if (image == EMPTY) {
-            ceilings.measure(set);
-        }
-        return image;
+        return set == EMPTY ? EMPTY : projector.project(set, projection, 0);
     }
 
     /** Returns the instruction to keep a level's values in a guard, lowered to a cap, followed by others. */
@@ -295,7 +286,6 @@ public final class ClockSets {
         merger.forget(cacheBits);
         unions.forget(cacheBits);
         projector.forget(cacheBits);
-        ceilings.forget(cacheBits);
         elapse.forget(cacheBits);
         counter.forget();
     }

@@ -68,7 +68,8 @@ final class Images {
             int move = unknown[index];
             int source = moves.sources[move];
             long answer = recall(images, from.sets[source], from.shapes[source], topicOf(moves.effects[move]));
-            moves.edges[move] = answer != UNKNOWN ? answer : rememberImage(from, source, moves.effects[move], results[index]);
+            moves.edges[move] =
+                    answer != UNKNOWN ? answer : rememberImage(from, source, moves.effects[move], results[index]);
         }
     }
 

@@ -212,6 +212,18 @@ public final class LabelledSets {
         return layouts.get(sets.labelOf(set));
     }
 
+    /** Fetches the conversions that {@link #fit} will need for some sets and others, which may be empty. See {@link Prefetch}. */
+    void prefetchFits(int[] fitting, int[] others, int count) {
+        int wanted = 0;
+        for (int index = 0; index < count; index++) {
+            int own = sets.labelOf(fitting[index]);
+            int theirs = others[index] == EMPTY ? own : sets.labelOf(others[index]);
+            keys[wanted] = ClockSets.pair(own, theirs);
+            wanted += own == theirs ? 0 : 1;
+        }
+        layouts.prefetchJoins(keys, wanted);
+    }
+
     /** Returns a set in the coarsest layout that can hold another set of its marking too. */
     int fit(int set, int other) {
         int own = sets.labelOf(set);

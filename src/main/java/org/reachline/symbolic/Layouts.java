@@ -7,8 +7,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
+import org.reachline.clocks.Prefetch;
 import org.reachline.clocks.Projection;
 import org.reachline.store.NumberReader;
 import org.reachline.store.NumberWriter;
@@ -20,6 +22,8 @@ public final class Layouts {
     private final MemoryAccount memory;
     private final Instances<Layout> layouts;
     private final Long2ObjectOpenHashMap<Conversion> conversions = new Long2ObjectOpenHashMap<>();
+    private final @Nullable Conversion[] fetched = new Conversion[Prefetch.AT_ONCE];
+    private final Prefetch prefetch = new Prefetch();
 
     /** The way from one layout into {@code joined}, which can also hold the sets of another. */
     record Conversion(int joined, Projection[] passes) {}
@@ -78,6 +82,19 @@ public final class Layouts {
             conversions.put(pair, known);
         }
         return known;
+    }
+
+    /** Fetches the conversions for some pairs of layouts, each in the halves of a long. See {@link Prefetch}. */
+    void prefetchJoins(long[] pairs, int count) {
+        for (int index = 0; index < count; index++) {
+            fetched[index] = conversions.get(pairs[index]);
+        }
+        int read = 0;
+        for (int index = 0; index < count; index++) {
+            Conversion conversion = fetched[index];
+            read += conversion == null ? 0 : conversion.passes().length;
+        }
+        prefetch.use(read);
     }
 
     int convert(int set, Conversion conversion) {

@@ -18,8 +18,14 @@ public final class UnionBatch {
     private final int[] ones = new int[Prefetch.AT_ONCE];
     private final int[] others = new int[Prefetch.AT_ONCE];
     private final int[] models = new int[Prefetch.AT_ONCE];
+    private final int[] fitted = new int[Prefetch.AT_ONCE];
     private final int[] tags = new int[Prefetch.AT_ONCE];
     private final long[] pairs = new long[Prefetch.AT_ONCE];
+
+    // The sets that were added to tickets, and the indexes of those.
+    private final int[] extras = new int[Prefetch.AT_ONCE];
+    private final int[] extraIndexes = new int[Prefetch.AT_ONCE];
+    private int extraCount;
     private int size;
 
     /** Receives the interned set that a ticket stood for, with the tag of the call that gave it out. */
@@ -44,9 +50,8 @@ public final class UnionBatch {
     /** Returns the interned union of an interned set or a ticket and a set that is not empty, or a ticket for it. */
     public int union(int one, int other, int tag) {
         if (one < FIRST_TICKET + Prefetch.AT_ONCE) {
-            int earlier = others[one - FIRST_TICKET];
-            int fitted = labelled.fit(other, earlier);
-            others[one - FIRST_TICKET] = sets.union(labelled.fit(earlier, fitted), fitted);
+            extras[extraCount] = other;
+            extraIndexes[extraCount++] = one - FIRST_TICKET;
             return one;
         }
         int union = labelled.recallUnion(one, other);
@@ -56,9 +61,19 @@ public final class UnionBatch {
     /** Computes the unions of all tickets, which are void afterwards. */
     public void finish(Results results) {
         sets.prefetch(models, size);
+        labelled.prefetchFits(others, models, size);
         for (int index = 0; index < size; index++) {
-            int fitted = models[index] == EMPTY ? others[index] : labelled.fit(others[index], models[index]);
-            pairs[index] = ClockSets.pair(ones[index] == EMPTY ? EMPTY : labelled.fit(ones[index], fitted), fitted);
+            fitted[index] = models[index] == EMPTY ? others[index] : labelled.fit(others[index], models[index]);
+        }
+        for (int extra = 0; extra < extraCount; extra++) {
+            int index = extraIndexes[extra];
+            int added = labelled.fit(extras[extra], fitted[index]);
+            fitted[index] = sets.union(labelled.fit(fitted[index], added), added);
+            others[index] = fitted[index];
+        }
+        for (int index = 0; index < size; index++) {
+            int one = ones[index] == EMPTY ? EMPTY : labelled.fit(ones[index], fitted[index]);
+            pairs[index] = ClockSets.pair(one, fitted[index]);
         }
         sets.addAll(pairs, size, false);
         for (int index = 0; index < size; index++) {
@@ -66,6 +81,7 @@ public final class UnionBatch {
             results.accept(tags[index], ClockSets.unionOf(pairs[index]));
         }
         size = 0;
+        extraCount = 0;
     }
 
     private int putOff(int one, int other, int model, int tag) {

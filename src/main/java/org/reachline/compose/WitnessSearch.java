@@ -97,17 +97,14 @@ final class WitnessSearch {
     /** If a path of its own takes long, the search also branches off the paths to other goals. */
     private void seek(Target target, long work) {
         Forest.Root moments = requireNonNull(open.get(target));
-        Mode mode = task.modes.get(target.goal().configuration());
-        GoalDistance distance = new GoalDistance(task, mode, moments.get());
         meter.allocate(Novelty.BYTES);
-        Novelty novelty = new Novelty();
-        try (PathSearch search = new PathSearch(task, visit -> rank(visit, distance, novelty), (visit, moment) -> {
-            if (note(target, visit, moment)) {
-                guidedEnds.add(visit);
-            }
-        })) {
+        try (PathSearch search = guidedTo(moments.get(), target)) {
             BooleanSupplier done = () -> !open.containsKey(target);
-            search.run(Math.min(work, FRESH_START_WORK * 10 / Math.max(10, targets.size())), done);
+            long freshStart = Math.min(work, FRESH_START_WORK * 10 / Math.max(10, targets.size()));
+            search.run(freshStart, done);
+            if (!done.getAsBoolean()) {
+                seekLastStep(target, freshStart, done);
+            }
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
                     search.reach(visit);
@@ -123,6 +120,39 @@ final class WitnessSearch {
             }
         }
         meter.free(Novelty.BYTES);
+    }
+
+    /** The goal may look nothing like the states before it, as when its last step takes many tokens away. */
+    private void seekLastStep(Target target, long work, BooleanSupplier done) {
+        Mode mode = task.modes.get(target.goal().configuration());
+        int goal = requireNonNull(open.get(target)).get();
+        try (Forest.Root before = task.forest.hold(Forest.EMPTY)) {
+            task.forest.tryWithin(
+                    work,
+                    () -> before.set(task.forest.difference(
+                            task.images.sources(
+                                    reachability.moments(mode), mode.dynamics().step(), goal),
+                            goal)));
+            if (before.get() != Forest.EMPTY) {
+                meter.allocate(Novelty.BYTES);
+                try (PathSearch search = guidedTo(before.get(), target)) {
+                    search.run(work, done);
+                }
+                meter.free(Novelty.BYTES);
+            }
+        }
+    }
+
+    /** Returns a search for a goal that makes for the markings of some moments. */
+    private PathSearch guidedTo(int moments, Target target) {
+        GoalDistance distance =
+                new GoalDistance(task, task.modes.get(target.goal().configuration()), moments);
+        Novelty novelty = new Novelty();
+        return new PathSearch(task, visit -> rank(visit, distance, novelty), (visit, moment) -> {
+            if (note(target, visit, moment)) {
+                guidedEnds.add(visit);
+            }
+        });
     }
 
     /**

@@ -55,6 +55,22 @@ class ComposerCostTest {
     }
 
     @Test
+    void findsAGoalThatLooksLikeTheStartBehindThreeCounters() {
+        String counters = repeat(3, """
+                place a%1$d = 250, b%1$d
+                transition t%1$d : a%1$d -> b%1$d when ok  transition u%1$d : b%1$d -> a%1$d when ok
+                """);
+        Model model = Models.parse("module M {" + counters + """
+                place ok = 1
+                transition boom : ok + 175 * b0 + 200 * b1 + 225 * b2 -> 175 * a0 + 200 * a1 + 225 * a2
+                  when b0 < 176 and b1 < 201 and b2 < 226 }
+                configuration C { instance m : M }""");
+        assertThat(compose(model, Tuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
+                .singleElement()
+                .matches(witness -> witness.moves().size() < 1_000);
+    }
+
+    @Test
     void aSearchOnSetsThatIsGivenUpHalfwayLeavesTheDiagramsSound() {
         Tuning shortTurns = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 0);
         assertThat(compose(plant(Family.SAFETY, 1e7), shortTurns, PLENTY_BYTES, Long.MAX_VALUE)

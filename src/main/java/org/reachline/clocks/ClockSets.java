@@ -15,6 +15,9 @@ import org.reachline.task.MemoryAccount;
  * org.reachline.task.NoVerdictException} for lack of memory, after which the store is of no further use.
  */
 public final class ClockSets {
+    /** {@link #meets} makes no nodes, but its caller has mostly built a restriction for it. */
+    private static final int WORK_PER_TEST = 100;
+
     private static final int FIRST_YOUNG_WORDS = 1 << 12;
     private static final int MOST_YOUNG_WORDS = 1 << 15;
     private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
@@ -36,6 +39,7 @@ public final class ClockSets {
     private final Interner interner = new Interner();
     private long youngLimitWords = FIRST_YOUNG_WORDS;
     private long droppedWords;
+    private long tests;
     private long liveWords;
 
     public ClockSets(MemoryAccount memory) {
@@ -143,6 +147,7 @@ public final class ClockSets {
 
     /** Whether a {@link #restriction} leaves anything of a set. */
     public boolean meets(int set, Projection restriction) {
+        tests++;
         return set != EMPTY && projector.meets(set, restriction);
     }
 
@@ -239,9 +244,9 @@ public final class ClockSets {
         return new SetReader(this, store, stack);
     }
 
-    /** Returns a measure of all the work so far: the words of the nodes that were made. */
+    /** Returns a measure of all the work so far: the words of the nodes that were made, and some for each test. */
     public long work() {
-        return droppedWords + store.young.usedWords() + merger.work();
+        return droppedWords + store.young.usedWords() + merger.work() + WORK_PER_TEST * tests;
     }
 
     public long internedWords() {

@@ -32,7 +32,7 @@ final class SmallSets {
 
     private static final int LEAST_STARTERS = 8;
     private static final long MOST_VALUES = 1 << 22;
-    private static final long USUAL_HELD_VALUES = 1 << 18;
+    private static final long USUAL_HELD_VALUES = 1 << 21;
     private static final int MOST_TALLIES = 1 << 14;
 
     private final ClockSets diagrams;

@@ -35,7 +35,7 @@ class ShardDealerTest {
 
     private static Division withHalfOfTheWorkInTheFirstGroup() {
         double[] shares = new double[ShardMap.SHARDS];
-        Arrays.fill(shares, 0.5 / (ShardMap.SHARDS - GROUP));
+        Arrays.fill(shares, 0, ShardMap.SHARDS - GROUP, 0.5 / (ShardMap.SHARDS - 2 * GROUP));
         Arrays.fill(shares, 0, GROUP, 0.5 / GROUP);
         return new Division(new byte[0], shares, GROUP);
     }

@@ -88,6 +88,8 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public void confine(SliceTree slices) {
         router.confine(slices);
+        // What is counted would be lost with these tables.
+        counting.giveUp();
     }
 
     @Override

@@ -13,17 +13,27 @@ public final class Admission {
     /** Waiting for full rest would take several times as many rounds, and save about a tenth of the work. */
     private static final double EBB = 0.5;
 
+    /** While the work on old markings is at most this many times that on new ones, waiting has little to save. */
+    private static final double FEW_REPEATS = 3;
+
     private long admittedWork;
+    private RoundWork total = RoundWork.NONE;
 
     /** Whether a round's work on old markings is small against that of the last admission. */
     public static boolean hasEbbed(long repeatedWork, long admittedWork) {
         return repeatedWork <= EBB * admittedWork;
     }
 
+    /** Whether so little work has been on old markings, in all, that new ones need not wait. */
+    public static boolean repeatsLittle(RoundWork total) {
+        return total.repeated() <= FEW_REPEATS * total.first();
+    }
+
     /** Takes the most work that an owner did in the last round. */
     public boolean admitsAfter(RoundWork work) {
+        total = total.plus(work);
         admittedWork = Math.max(admittedWork, work.first());
-        boolean admits = work.repeated() <= Math.max(LEAST_WORK, EBB * admittedWork);
+        boolean admits = repeatsLittle(total) || work.repeated() <= Math.max(LEAST_WORK, EBB * admittedWork);
         admittedWork = admits ? 0 : admittedWork;
         return admits;
     }

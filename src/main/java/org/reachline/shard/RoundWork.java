@@ -7,6 +7,10 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 public record RoundWork(long first, long repeated) {
     public static final RoundWork NONE = new RoundWork(0, 0);
 
+    public RoundWork plus(RoundWork other) {
+        return new RoundWork(first + other.first, repeated + other.repeated);
+    }
+
     public RoundWork max(RoundWork other) {
         return new RoundWork(Math.max(first, other.first), Math.max(repeated, other.repeated));
     }

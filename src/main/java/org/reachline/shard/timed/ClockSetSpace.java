@@ -23,6 +23,9 @@ public final class ClockSetSpace implements StateSpace {
      */
     private static final double WORK_PER_PAIR = 4_000;
 
+    /** Owners do half as much work again as one alone, so rounds that suit fewer than these are faster on one. */
+    private static final int FEWEST_OWNERS = 9;
+
     private final Nets nets;
     private final GrowthWatch growth;
     private final Portions portions;
@@ -86,6 +89,7 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public int usefulOwners(long pendingWork) {
-        return Math.clamp((long) Math.sqrt(pendingWork / WORK_PER_PAIR), 1, ShardFunction.GROUPS);
+        int owners = (int) Math.sqrt(pendingWork / WORK_PER_PAIR);
+        return owners < FEWEST_OWNERS ? 1 : Math.min(owners, ShardFunction.GROUPS);
     }
 }

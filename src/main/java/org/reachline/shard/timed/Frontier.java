@@ -19,12 +19,20 @@ import org.reachline.task.MemoryAccount;
  */
 final class Frontier {
     private static final int READY_PER_TAKEN = 4;
-    private static final int REMEMBERED_ROUNDS = 16;
+    private static final int REMEMBERED_ROUNDS = 64;
+
+    /** Work that is seldom repeated is on small sets. It takes longer than it counts for, and is shared more evenly. */
+    private static final int SMALL_SETS_WEIGHT = 3;
 
     final RecordQueue ready;
     private final RecordQueue nextRound;
     private final RecordQueue held;
     private boolean alone = true;
+
+    /** Whether several owners are in a round that also admits the markings which are found during it. */
+    private boolean admitting;
+
+    private RoundWork total = RoundWork.NONE;
     private long admittedWork;
     private long firstWork;
     private long repeatedWork;
@@ -41,7 +49,7 @@ final class Frontier {
     }
 
     void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
-        (visited == EMPTY ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
+        (visited == EMPTY && !admitting ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
     }
 
     int size() {
@@ -65,11 +73,13 @@ final class Frontier {
 
     void beginRound(boolean admit) {
         alone = false;
+        admitting = admit;
         turnRound(admit);
     }
 
     void goOnAlone() {
         alone = true;
+        admitting = false;
     }
 
     /** Some visits, of which some were a marking's first, have taken this much. */
@@ -80,7 +90,7 @@ final class Frontier {
 
     /** Returns the work of a recent round. Those that several owners would not have waited for count as none. */
     long usualRoundWork() {
-        return (long) usualRoundWork;
+        return (long) usualRoundWork * (Admission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1);
     }
 
     RoundWork roundWork() {
@@ -90,6 +100,7 @@ final class Frontier {
     private void turnRound(boolean admit) {
         boolean counts = !alone || firstWork > 0 || !Admission.hasEbbed(repeatedWork, admittedWork);
         usualRoundWork += (firstWork + repeatedWork - (counts ? usualRoundWork : 0)) / REMEMBERED_ROUNDS;
+        total = total.plus(roundWork());
         admittedWork = firstWork > 0 ? firstWork : admittedWork;
         firstWork = 0;
         repeatedWork = 0;

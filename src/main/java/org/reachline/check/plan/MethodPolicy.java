@@ -17,10 +17,10 @@ import java.util.Optional;
  */
 record MethodPolicy(double typicalStatesPerMilli, long startMillis, long headStartMillis, long trialMillis) {
     /** Within this, composition answers most small tasks. */
-    private static final long QUICK_MILLIS = 900;
+    private static final long QUICK_MILLIS = 600;
 
     /** Within this, it shows how fast it is on large ones. */
-    private static final long FIRST_TRIAL_MILLIS = 3_000;
+    private static final long FIRST_TRIAL_MILLIS = 2_500;
 
     private static final int TRIAL_GROWTH = 4;
 
@@ -77,10 +77,11 @@ record MethodPolicy(double typicalStatesPerMilli, long startMillis, long headSta
         return new MethodPolicy(typicalStatesPerMilli, dueMillis, 0, longerMillis);
     }
 
-    /** Whether composition promises to answer before a search on one core. */
+    /** Whether composition promises to answer before a search on one core. One that soon has all states soon ends. */
     boolean compositionLeads(Standing standing) {
-        return standing.composedMillis() < headStartMillis
-                || isFaster(standing, standing.allKnown() ? LEAD_WITH_ALL_KNOWN : LEAD);
+        return standing.allKnown()
+                ? standing.composedMillis() < trialMillis || isFaster(standing, LEAD_WITH_ALL_KNOWN)
+                : standing.composedMillis() < headStartMillis || isFaster(standing, LEAD);
     }
 
     /** Whether it promises to answer before a search on many cores too, so that the task has no use for them. */

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class MethodRace {
     private static final long WAIT_MILLIS = 20;
 
+    /** Until it has built its components, a composition shows no states. Up to this much of that is not held against it. */
+    private static final long MOST_PREPARATION_MILLIS = 800;
+
     /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
     private static final double WIDENING_PART = 0.25;
 
@@ -113,6 +116,7 @@ final class MethodRace {
     /** The budget of one composition. */
     private final class Trial implements Budget {
         private long nanos;
+        private long preparationMillis;
         private long knownStates;
         private boolean allKnown;
         private long grownAtNanos;
@@ -126,6 +130,9 @@ final class MethodRace {
         @Override
         public void poll(long statesKnown) {
             charge();
+            if (knownStates == 0) {
+                preparationMillis = Math.min(millis(), MOST_PREPARATION_MILLIS);
+            }
             long known = Math.min(statesKnown, maxStates);
             grownAtNanos = known > knownStates ? nanos : grownAtNanos;
             knownStates = known;
@@ -182,7 +189,7 @@ final class MethodRace {
             Progress search = observeSearch();
             boolean stalled = nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
             return new Standing(
-                    millis(), stalled ? 0 : knownStates, allKnown, searchCost.oneCoreMillis(), search.states());
+                    millis() - preparationMillis, stalled ? 0 : knownStates, allKnown, searchCost.oneCoreMillis(), search.states());
         }
 
         /** Ends the composition, unless the search has ended for lack of room and the composition still has time. */

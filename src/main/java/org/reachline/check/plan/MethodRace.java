@@ -189,7 +189,11 @@ final class MethodRace {
             Progress search = observeSearch();
             boolean stalled = nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
             return new Standing(
-                    millis() - preparationMillis, stalled ? 0 : knownStates, allKnown, searchCost.oneCoreMillis(), search.states());
+                    millis() - preparationMillis,
+                    stalled ? 0 : knownStates,
+                    allKnown,
+                    searchCost.oneCoreMillis(),
+                    search.states());
         }
 
         /** Ends the composition, unless the search has ended for lack of room and the composition still has time. */

@@ -105,15 +105,15 @@ final class MethodRaceTest {
             budget.poll(0);
             assertThat(exploration.threads).containsExactly(0, 1, 1, 1, 1, 1, 1, 1);
             assertThat(exploration.paused).isFalse();
-            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 10_000, 50, 0));
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 11_000, 50, 0));
 
             budget.poll(1_000_000_000_000L);
             assertThat(exploration.paused).isTrue();
-            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 11_000, 1, 0));
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 13_000, 1, 0));
             return COMPOSED;
         });
 
-        assertThat(run.progress().cpuMillis()).isEqualTo(11_000);
+        assertThat(run.progress().cpuMillis()).isEqualTo(13_000);
     }
 
     @Test
@@ -157,7 +157,7 @@ final class MethodRaceTest {
         });
 
         assertThat(answer).isEqualTo(COMPOSED);
-        assertThat(polls).containsExactly(3, 12);
+        assertThat(polls).containsExactly(2, 7);
         assertThat(exploration.starts).isEqualTo(1);
     }
 
@@ -196,7 +196,7 @@ final class MethodRaceTest {
             return pollThenAnswer(budget, 10);
         });
 
-        assertThat(race.forecast()).isEqualTo(new Forecast(true, 1_000, 1));
+        assertThat(race.forecast()).isEqualTo(new Forecast(true, 2_000, 1));
     }
 
     @Test
@@ -207,7 +207,7 @@ final class MethodRaceTest {
 
         assertThatThrownBy(() -> race.decide(budget -> {
                     while (true) {
-                        budget.poll(700_000_000);
+                        budget.poll(1_300_000_000);
                         reported.add(run.outOfRoom().isDone());
                     }
                 }))
@@ -217,9 +217,9 @@ final class MethodRaceTest {
         assertThat(run.outOfRoom()).isCompletedWithValue(full);
     }
 
-    /** Each poll of its composition takes a second. */
+    /** Each poll of its composition takes two seconds. */
     private MethodRace race(Optional<Forecast> forecast) {
-        return new MethodRace(run, true, forecast, Duration.ofSeconds(1)::toNanos, Long.MAX_VALUE);
+        return new MethodRace(run, true, forecast, Duration.ofSeconds(2)::toNanos, Long.MAX_VALUE);
     }
 
     private static List<Member> nodes(int count) {

@@ -47,7 +47,7 @@ final class ClockEffects {
 
     private final int[] key = new int[KEY_WORDS];
     private final int[] found = new int[Prefetch.AT_ONCE];
-    private final KeySearches searches = new KeySearches();
+    private final KeySearches searches = new KeySearches(KEY_WORDS);
     private final Prefetch prefetch = new Prefetch();
 
     /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link Action#RESET}. */
@@ -86,7 +86,7 @@ final class ClockEffects {
     void prefetch(StateSets from, Moves moves, int[] indexes, int count) {
         for (int index = 0; index < count; index++) {
             writeKey(from, moves, indexes[index]);
-            searches.set(index, numbers, Words.hash(key, 0, KEY_WORDS));
+            searches.set(index, numbers, key[0], Words.hash(key, 0, KEY_WORDS));
         }
         searches.fetch(count);
         int known = 0;

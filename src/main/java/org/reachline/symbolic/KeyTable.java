@@ -47,10 +47,6 @@ public final class KeyTable {
         return (int) ((hash * seed >>> Integer.SIZE) * slots >>> Integer.SIZE) * (words + 1);
     }
 
-    int lastCell() {
-        return slots * (words + 1) - 1;
-    }
-
     /** Returns the slot of the key whose words begin at {@code at}, or the free one where it belongs. */
     public int find(int[] keys, int at, long hash) {
         return probe(cells, home(hash), keys, at);
@@ -83,7 +79,7 @@ public final class KeyTable {
         cells[slot + words] = value;
     }
 
-    /** Puts a key into the free slot that was found for it. */
+    /** Puts a key into the slot that was found for it, which is free or has just been vacated. */
     public void add(int slot, int[] keys, int at, int value) {
         Words.copy(keys, at, cells, slot, words);
         setValue(slot, value);

@@ -47,7 +47,7 @@ final class Shapes {
     private final int[] instantMask;
 
     private final int[] flags = new int[StateSets.CAPACITY];
-    private final KeySearches searches = new KeySearches();
+    private final KeySearches searches;
     private int[] keys = {};
 
     /** Some timed places and spontaneous transitions of one field. */
@@ -79,6 +79,7 @@ final class Shapes {
         if (net.concurrent()) {
             Arrays.fill(instantMask, ~FLAGS);
         }
+        searches = new KeySearches(keyWords());
         ids = new KeyTable(keyWords(), 1, memory);
     }
 
@@ -116,7 +117,7 @@ final class Shapes {
             normalise(columns[word], word, count);
         }
         for (int position = 0; position < count; position++) {
-            searches.set(position, ids, Words.hash(keys, position * words, words));
+            searches.set(position, ids, keys[position * words], Words.hash(keys, position * words, words));
         }
         searches.fetch(count);
         for (int position = 0; position < count; position++) {

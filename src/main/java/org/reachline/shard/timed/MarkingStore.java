@@ -40,7 +40,7 @@ final class MarkingStore implements ClockSets.Roots {
     private final long seed;
     private final MemoryAccount memory;
     private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
-    private final KeySearches searches = new KeySearches();
+    private final KeySearches searches;
     private final long[] states;
     private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
     private final Watcher watcher;
@@ -71,6 +71,7 @@ final class MarkingStore implements ClockSets.Roots {
         this.memory = memory;
         codec = graph.codec();
         words = codec.words();
+        searches = new KeySearches(words);
         sets = graph.sets();
         unions = new UnionBatch(sets);
         frontier = new Frontier(words, memory);
@@ -100,7 +101,7 @@ final class MarkingStore implements ClockSets.Roots {
     /** Adds to the pending sets of some markings. */
     void offer(Offers offers) {
         for (int index = 0; index < offers.size; index++) {
-            searches.set(index, tableOf(offers.shards[index]), offers.hashes[index]);
+            searches.set(index, tableOf(offers.shards[index]), offers.markings[offers.starts[index]], offers.hashes[index]);
         }
         searches.fetch(offers.size);
         int waiting = 0;
@@ -122,7 +123,7 @@ final class MarkingStore implements ClockSets.Roots {
             frontier.add(offers.markings, at, value, offers.shards[index], offers.fromOtherGroup[index]);
             int pending = unions.intern(set, value, index) | QUEUED;
             if (value == EMPTY) {
-                table.add(slot, offers.markings, at, pending);
+                searches.add(index, table, slot, offers.markings, at, pending);
                 size++;
             } else {
                 table.setValue(slot, pending);
@@ -194,7 +195,7 @@ final class MarkingStore implements ClockSets.Roots {
             int record = queue.get(index);
             known[index] = queue.first(record);
             shards[index] = queue.second(record);
-            searches.set(index, tableOf(shards[index]), codec.hash(queue.cells, record));
+            searches.set(index, tableOf(shards[index]), queue.cells[record], codec.hash(queue.cells, record));
         }
         searches.fetch(count);
         for (int index = 0; index < count; index++) {

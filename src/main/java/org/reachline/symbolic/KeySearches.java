@@ -12,7 +12,7 @@ public final class KeySearches {
     private static final int CELLS_PER_LINE = 16;
 
     /** Nearly all searches end within so many cells. */
-    private static final int REACH = Integer.getInteger("reach", 28);
+    private static final int REACH = 28;
 
     private final int words;
     private final Prefetch prefetch = new Prefetch();

@@ -1,6 +1,5 @@
 package org.reachline.shard.timed;
 
-import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -27,16 +26,18 @@ final class EdgeCensus {
     private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
 
     /** For each configuration, by the number of the {@link Moves#step step}. These stay true wherever the states go. */
-    private final boolean[][] firedSteps;
+    private final BitSet[] firedSteps;
 
     private final boolean[] switchOnly;
+    private final long[] edgesOfSource = new long[StateSets.CAPACITY];
 
     EdgeCensus(SetGraph graph) {
         this.graph = graph;
         int configurations = graph.codec().nets().size();
         states = new long[configurations][0];
         edges = new long[configurations][0];
-        firedSteps = new boolean[configurations][0];
+        firedSteps = new BitSet[configurations];
+        Arrays.setAll(firedSteps, _ -> new BitSet());
         switchOnly = new boolean[configurations];
     }
 
@@ -58,20 +59,24 @@ final class EdgeCensus {
 
     /** Adds the {@link StateSets#counted counted} sources, which lie in these groups. The moves' edges have been found. */
     void add(StateSets sources, int[] groups, Moves moves) {
-        for (int source = 0; source < sources.size; source++) {
-            if (sources.counted[source]) {
-                addStates(sources, source, groups[source]);
-            }
-        }
+        Arrays.fill(edgesOfSource, 0, sources.size, 0);
         for (int move = 0; move < moves.size; move++) {
             int source = moves.sources[move];
+            int step = moves.step(move);
+            edgesOfSource[source] = Math.addExact(edgesOfSource[source], moves.edges[move]);
+            BitSet fired = firedSteps[sources.configuration(source)];
+            if (!fired.get(step) && moves.edges[move] > 0) {
+                fired.set(step);
+            }
+        }
+        for (int source = 0; source < sources.size; source++) {
             if (sources.counted[source]) {
-                addEdges(sources.configuration(source), groups[source], moves.step(move), moves.edges[move]);
+                addSource(sources, source, groups[source]);
             }
         }
     }
 
-    private void addStates(StateSets sources, int source, int group) {
+    private void addSource(StateSets sources, int source, int group) {
         int configuration = sources.configuration(source);
         if (states[configuration].length == 0) {
             states[configuration] = new long[ShardFunction.GROUPS];
@@ -80,19 +85,10 @@ final class EdgeCensus {
         long size = graph.sets().diagrams().size(sources.sets[source]);
         statesOfGroup[group] = Math.addExact(statesOfGroup[group], size);
         states[configuration][group] += size;
-        if (sources.exits(source) > 0) {
-            addEdges(configuration, group, Moves.SWITCH, Math.multiplyExact(size, sources.exits(source)));
-        }
+        long leaving = Math.addExact(edgesOfSource[source], Math.multiplyExact(size, sources.exits(source)));
+        edges[configuration][group] = Math.addExact(edges[configuration][group], leaving);
         switchOnly[configuration] =
                 switchOnly[configuration] || graph.anyOnlySwitching(sources, source, sources.sets[source]);
-    }
-
-    private void addEdges(int configuration, int group, int step, long count) {
-        edges[configuration][group] = Math.addExact(edges[configuration][group], count);
-        if (step >= firedSteps[configuration].length) {
-            firedSteps[configuration] = BooleanArrays.grow(firedSteps[configuration], step + 1);
-        }
-        firedSteps[configuration][step] |= count > 0;
     }
 
     List<Tally> tallies() {
@@ -107,8 +103,8 @@ final class EdgeCensus {
 
     private long[] fired(int configuration) {
         BitSet fired = new BitSet();
-        IntStream.range(0, firedSteps[configuration].length)
-                .filter(step -> step != Moves.SWITCH && firedSteps[configuration][step])
+        firedSteps[configuration].stream()
+                .filter(step -> step != Moves.SWITCH)
                 .flatMap(step -> Arrays.stream(graph.transitionsOf(step)))
                 .forEach(fired::set);
         return fired.toLongArray();

@@ -33,7 +33,7 @@ final class Frontier {
     Frontier(int words, MemoryAccount memory) {
         ready = new RecordQueue(words, memory);
         nextRound = new RecordQueue(words, memory);
-        held = new RecordQueue(words, memory);
+        held = new RecordQueue(words, true, memory);
     }
 
     List<RecordQueue> queues() {

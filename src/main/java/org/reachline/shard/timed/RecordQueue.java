@@ -10,14 +10,25 @@ import org.reachline.task.MemoryAccount;
  */
 final class RecordQueue {
     private static final int KEPT_CELLS = 1 << 16;
+    private static final int FEWEST_TO_SORT = 2 * ShardFunction.GROUPS;
 
     final int words;
+    private final boolean grouped;
     private final MemoryAccount memory;
     int[] cells = {};
     private int head;
     private int tail;
 
     RecordQueue(int words, MemoryAccount memory) {
+        this(words, false, memory);
+    }
+
+    /**
+     * @param grouped whether the second ints are shards, and many records are sorted by their groups when another queue takes
+     *     them all. Markings of one group share sets, actions and tables, so they then find those in the processor's cache.
+     */
+    RecordQueue(int words, boolean grouped, MemoryAccount memory) {
+        this.grouped = grouped;
         this.words = words;
         this.memory = memory;
     }
@@ -33,12 +44,16 @@ final class RecordQueue {
     /** The marking's words begin at {@code at}. */
     void add(int[] markings, int at, int first, int second) {
         if (cells.length - tail < words + 2) {
-            makeRoom();
+            makeRoom(words + 2);
         }
-        Words.copy(markings, at, cells, tail, words);
-        cells[tail + words] = first;
-        cells[tail + words + 1] = second;
+        write(tail, markings, at, first, second);
         tail += words + 2;
+    }
+
+    private void write(int record, int[] markings, int at, int first, int second) {
+        Words.copy(markings, at, cells, record, words);
+        cells[record + words] = first;
+        cells[record + words + 1] = second;
     }
 
     /** Returns the record that has this many before it. */
@@ -61,7 +76,9 @@ final class RecordQueue {
 
     /** Takes over another queue's records, after its own. */
     void takeAll(RecordQueue other) {
-        if (isEmpty()) {
+        if (other.grouped && other.size() >= FEWEST_TO_SORT) {
+            takeByGroup(other);
+        } else if (isEmpty()) {
             int[] spare = cells;
             cells = other.cells;
             head = other.head;
@@ -74,6 +91,26 @@ final class RecordQueue {
             int record = other.remove();
             add(other.cells, record, other.first(record), other.second(record));
         }
+    }
+
+    private void takeByGroup(RecordQueue other) {
+        makeRoom(other.tail - other.head);
+        int[] next = new int[ShardFunction.GROUPS + 1];
+        for (int record = other.head; record < other.tail; record += words + 2) {
+            next[ShardFunction.groupOf(other.second(record)) + 1] += words + 2;
+        }
+        next[0] = tail;
+        for (int group = 1; group < next.length; group++) {
+            next[group] += next[group - 1];
+        }
+        tail = next[ShardFunction.GROUPS];
+        for (int record = other.head; record < other.tail; record += words + 2) {
+            int group = ShardFunction.groupOf(other.second(record));
+            write(next[group], other.cells, record, other.first(record), other.second(record));
+            next[group] += words + 2;
+        }
+        other.head = 0;
+        other.tail = 0;
     }
 
     /** Passes one of the two ints of each record, 0 or 1, through a function. */
@@ -93,11 +130,11 @@ final class RecordQueue {
         }
     }
 
-    private void makeRoom() {
+    private void makeRoom(int more) {
         int used = tail - head;
         int[] old = cells;
-        if (3L * used / 2 + words + 2 > old.length) {
-            cells = memory.newInts(2L * (used + words + 2));
+        if (3L * used / 2 + more > old.length) {
+            cells = memory.newInts(2L * used + more + more / 2);
             memory.free(old);
         }
         System.arraycopy(old, head, cells, 0, used);

@@ -136,11 +136,9 @@ public final class MarkingCodec {
     /** Whether one of the first few markings is {@link #overflowing}. */
     public boolean anyOverflows(int[] markings, int count) {
         int set = 0;
-        for (int word = 0; word < words; word++) {
-            for (int index = 0; index < count; index++) {
-                set |= markings[index * words + word]
-                        & overflowBits[configurationOf(markings, index * words) * words + word];
-            }
+        for (int index = 0; index < count; index++) {
+            set |= Words.commonBits(
+                    markings, index * words, overflowBits, configurationOf(markings, index * words) * words, words);
         }
         return set != 0;
     }

@@ -84,6 +84,9 @@ final class ClockEffects {
 
     /** Fetches what {@link #action} will read for some moves. See {@link Prefetch}. */
     void prefetch(StateSets from, Moves moves, int[] indexes, int count) {
+        if (count < 2) {
+            return;
+        }
         for (int index = 0; index < count; index++) {
             writeKey(from, moves, indexes[index]);
             searches.set(index, numbers, key[0], Words.hash(key, 0, KEY_WORDS));

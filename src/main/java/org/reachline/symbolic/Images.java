@@ -28,6 +28,7 @@ final class Images {
     private final MemoPolicy policy;
     private final int[] unknown = new int[Prefetch.AT_ONCE];
     private final int[] results = new int[Prefetch.AT_ONCE];
+    private final RepeatedMoves repeats = new RepeatedMoves();
     private int computed;
 
     Images(LabelledSets labelled) {
@@ -45,7 +46,11 @@ final class Images {
         images.findRecords(from, from.records);
         computed = 0;
         for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
-            computeUnknown(from, moves, recall(images, from, moves, start, 0));
+            int count = recall(images, from, moves, start, 0);
+            if (count > 0) {
+                computeUnknown(from, moves, repeats.setAside(from, moves, unknown, count));
+                repeats.copyAnswers(moves);
+            }
         }
         policy.record(moves.size, computed);
         moves.unpackAnswers();
@@ -53,6 +58,7 @@ final class Images {
 
     /** Computes the answers for the {@link #unknown} moves. The images that are to be remembered are interned together. */
     private void computeUnknown(StateSets from, Moves moves, int count) {
+        actions.prefetch(from, moves, unknown, count);
         int kept = 0;
         for (int index = 0; index < count; index++) {
             int move = unknown[index];
@@ -78,6 +84,7 @@ final class Images {
         counts.findRecords(from, from.records);
         for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
             int count = recall(counts, from, moves, start, NUMBER);
+            actions.prefetch(from, moves, unknown, count);
             for (int index = 0; index < count; index++) {
                 int move = unknown[index];
                 moves.edges[move] = edges(counts, from, moves.sources[move], moves.effects[move]);
@@ -103,9 +110,6 @@ final class Images {
             if (answer == UNKNOWN) {
                 unknown[count++] = move;
             }
-        }
-        if (count > 1) {
-            actions.prefetch(from, moves, unknown, count);
         }
         return count;
     }

@@ -101,7 +101,8 @@ final class MarkingStore implements ClockSets.Roots {
     /** Adds to the pending sets of some markings. */
     void offer(Offers offers) {
         for (int index = 0; index < offers.size; index++) {
-            searches.set(index, tableOf(offers.shards[index]), offers.markings[offers.starts[index]], offers.hashes[index]);
+            searches.set(
+                    index, tableOf(offers.shards[index]), offers.markings[offers.starts[index]], offers.hashes[index]);
         }
         searches.fetch(offers.size);
         int waiting = 0;

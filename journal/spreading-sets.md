@@ -5,68 +5,87 @@
 One thread is fast because arrivals at a marking merge before it is expanded ([clock sets](clock-sets.md)). Owners that
 run freely expand each arrival as it comes, so the sets fall to pieces and the work grows with the group. The first
 version (bd3bf26) took 47 s and about 1,000 processor seconds on 32 one-core machines, for a transfer line of 1.3e9
-states that one machine explored in 85 s.
+states that one machine explored in 85 s. With rounds (6543d02) that line took 46 s on 64 machines, and a pallet loop of 2e9 states 130 s.
+The aims were 12 and 10 s.
+
+All runs below are on one-core machines whose processors differ by up to 2x, and each figure is one run. *Work* is counted in
+words of new diagram nodes. A word takes about 60 ns in large sets, and 200 ns in small ones.
+
+## What a round costs
+
+A small C program sent one message from every machine to every other:
+
+| Machines | 2 | 4 | 8 | 16 | 64 |
+|---|---|---|---|---|---|
+| Round, ms | 0.6 | 1.2 | 3.0 | 6.8 | 27 |
+| Of that busy, ms | 0.2 | 0.6 | 1.5 | 3.5 | 15 |
+
+A message costs 0.22 ms of processor time, and a byte 4.5 ns. So batches take hops, as in Bruck's exchange: 64 owners send 9 messages
+a round, and not 63. The same messages say that a stage has ended, and carry the round's largest work. A link names a node that it has
+sent before by a number, which saves 20 to 35% of the bytes.
 
 ## Who owns a marking
 
-A prototype ran 16 owners in turn on one thread, and added up the slowest owner of each round.
+| Owner by | Transfer line, 1.3e9 states | Pallet loop |
+|---|---|---|
+| The whole marking | | 2.3 times the work, since every owner computes the same images |
+| Places that cut few edges (6543d02) | 31 to 46 s on 20 to 64 | 130 s on 64 |
+| Buffers alone (b1b5dbe) | 46 s on 14, 45 s on 24; a quarter of the bytes | Not run |
+| Marked timed places, groups cut into 8 pieces an owner (b1b5dbe) | 71 s on 8, cold | |
+| **Marked timed places, whole groups** | 65 s on 10, cold; 44 s warm; 38 s with the admission below | 64 s on 16, cold |
 
-| Hash of | Rounds between admissions of new markings | All work, s | Slowest owners, s |
-|---|---|---|---|
-| Counters | 16 | 89 | 26 |
-| Counters | 4 | 116 | 29 |
-| Counters | none | 197 | 40 |
-| Timed places | two settings | 153 and 220 | 23 and 28 |
-| The whole marking | one setting | 203 | 25 |
-
-Holding new markings back lets the old ones come to rest first, as one thread's queue does. The engine admits them after at most 8 rounds.
-
-No ownership brought the slowest owners under about a third of one thread's time, even with free messages. A step that
-changes the owner loses the sharing between its source's and its target's diagram, and the rounds are many and uneven.
-**So the design's limit is about 3 times on 16 owners.** `PlaceSelection` hashes the places that cut the fewest edges.
+Buffers are as good for the transfer line, but a model need not have any. Whole groups suit every model, and need no sample of edges.
 
 ## When an owner expands
 
-Simulated on a small line, where one thread does 86 units of work:
-
-| Order | Longest path | All work |
+| Order | Commit | Result |
 |---|---|---|
-| Free running | 19.8 | 293 |
-| Free running, but held back while little is pending | 21 to 25 | |
-| Rounds, in which arrivals wait for the next round | 13.9 to 16.2 | 122 to 139 |
+| Free running | bd3bf26, b1b5dbe | At least 2.5 times the work |
+| Rounds ended by the coordinator | f765184 | Owners worked for a third of the time |
+| Rounds ended by a quorum | 22d27e0 | The late owners' sets came in pieces, and the extra work ate the gain |
+| Rounds that wait 2 or 10 ms for a late owner | b1b5dbe | Likewise: at least 2.5 times the work |
+| **Strict rounds** | | 1.5 times the work of one owner, for any number of them |
 
-Then the 1.3e9 line on one-core machines. Their processors differed by up to 2x, and each figure is one run.
+## When new markings join
 
-| Design | Commit | Machines | Seconds | Processor seconds |
+Holding new markings back lets the old ones come to rest first. It saves work, and costs rounds. On one owner, a scanned controller
+does 6 times the work without it, and a safety circuit twice.
+
+| Admission, on 11 to 26 machines | Transfer line, s | Pallet loop of 2.8e8, s | Vehicles, s | Supervisor, s |
 |---|---|---|---|---|
-| One owner | | 1 | 85 | 85 |
-| Free running | bd3bf26 | 16; 32 | 63; 47 | about 1,000 on 32 |
-| Rounds ended by the coordinator | f765184 | 22; 32 | 34 to 47; 31.5 | |
-| Rounds ended by a quorum of owners | 22d27e0 | about 22 | 33 to 45 | 379 to 504 |
-| **Rounds ended by each owner's neighbours** | d5142d5 | 8; 20 to 22 | 53; 31 to 37 | 248 to 301 |
+| When repeated work has halved | over 42 | 38 to 42 | 19 | 35 to over 42 |
+| Always | over 70, cold, at 4 times the work | 26 | | |
+| Also always while repeated work is under 3 times the new | 42 | 34 | 13 | over 42 |
+| **And markings found in an admitting round join it** | 38 | 38 | 13 | 32 |
 
-A pallet line that takes 29 s on one machine took 17.5 s and 52 processor seconds on eight, against 29.6 s and 124 running freely.
-
-With the coordinator's barrier, owners worked for a third of the time. Pauses of the JVM of 50 to 270 ms, on any one
-member, held up all. I guessed that a quorum would hide them. It did, but the late owners' arrivals then came in pieces,
-and the extra work ate the gain. Waiting for all neighbours is no faster than the barrier, but needs no round trip to the
-coordinator, and does the least work, which is what counts when a night's tasks compete for cores. One-core nodes now use
-the serial collector with large arrays allocated as old, which shortens the pauses.
+One owner alone still waits for full rest: the third rule cost it up to a quarter more work on lines with large sets.
 
 ## How many owners
 
-A round sends a message for each pair of owners, so `ClockSetSpace.usefulOwners` grows with the square root of a round's work.
+| Machines | 1 | 2 | 4 | 5 | 10 | 14 | 20 | 25 | 36 |
+|---|---|---|---|---|---|---|---|---|---|
+| Transfer line of 1.3e9, cold, s | 80 | 86 | 82 | | 65 | | | | |
+| Transfer line of 1.9e9, s | 77 | | | | 51 | | 44 | | 38 |
+| Pallet loop of 2.8e8, s | 66 | | | 46 | | 42 | | 38 | 41 |
+| Scanned controller of 6.3e8, s | 84 | over 100 | over 100 | | | | | | |
 
-## A night that was not tuned to
+The controller has 12,800 rounds of 7 ms, and lost on every group from 2 to 16. So a search stays alone until its rounds suit 9 owners, and
+then takes the square root of its work.
 
-Another seed makes a pallet loop of 2e9 states the largest line, and 73 revisions edit it. One thread needs about 10 minutes
-for it, and 101 machines 2 minutes. Over 40 such tasks ran at once on 5 to 12 machines each, and from the third minute on they ran out of
-memory one after another, while other machines' memory was mostly free. I guessed that groups grew too late, and lowered the
-fill at which they grow from 70% to 45% (5985d36). They still ran out, no later than before, so that was undone. Shards are dealt by
-work and not by memory, so that is the next thing to try.
+Rebalancing whenever it promised 15% moved shards every 1 to 3 s, for 0.2 to 0.6 s each, and the new owners had to compute their
+images again. Never rebalancing left a slow machine to set the pace. Moves are now further apart as the search grows older.
+
+## Wrong guesses
+
+- I took messages for the limit, and built the hops first. On 10 machines the slowest owner of each round adds up to 26 s of expanding and
+  9 s of batches, of 40 s. The round trips are most of the rest.
+- A simulation on one thread promised 5.5 times on 16 owners with no holding back, at no extra work. Machines did 4 times the work in that
+  setting, with a later version of the engine. I did not find out why.
+- Cold compilers cost a third of the time, since a waiting owner warms up slowly. For an hour I compared cold groups with the warm figures of 6543d02.
+- I expected lack of credit to break rounds up. It never ran out.
 
 ## What is missed
 
-The aim was 8 times on 32 machines; it is 2.7. A hot marking is not split, and the allocator still assumes a speed-up of
-n^0.65, where these lines give about n^0.33. More would need less work for a set that crosses owners, for instance
-diagram nodes that neighbours share by name.
+One exploration gains 2 to 2.5 times, from 15 to 35 machines, where 8 times was the aim. Three losses multiply. Owners do 1.5 times the work, since they share no
+nodes and no memos. Writing and reading sets adds half of that again. And a round's work lies in a few large sets, so that its
+busiest owner does 1.7 times the mean on 10 machines, and more on more. Splitting one marking's set between owners was not tried.

@@ -25,9 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Against;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.cluster.Release;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
+import org.reachline.store.Release;
 import org.reachline.transport.Peer;
 import org.reachline.web.ApiServer;
 

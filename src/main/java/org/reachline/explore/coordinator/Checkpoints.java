@@ -27,6 +27,7 @@ import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.Sweep;
 import org.reachline.store.Cbor;
+import org.reachline.store.Release;
 import org.reachline.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,7 +165,7 @@ final class Checkpoints {
         List<Peer> targets = CopyTargets.of(session.environment().self(), whole.owners(), session.plan());
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
-                .thenApply(holders -> new Pointer(Pointer.VERSION, whole.id(), holders, manifest.busyNanos()));
+                .thenApply(holders -> new Pointer(Release.version(), whole.id(), holders, manifest.busyNanos()));
         coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
     }
 

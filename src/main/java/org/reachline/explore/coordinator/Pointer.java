@@ -6,23 +6,23 @@ import java.util.List;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.store.Cbor;
+import org.reachline.store.Release;
 import org.reachline.transport.Peer;
 
 /**
  * An entry of the checkpoint log: where a manifest is.
  *
- * @param version of the pointer, the manifest, and the batches in its files
+ * @param release the build that wrote it. No other may read its files: how markings are packed follows from the code, and a
+ *     checkpoint that is misread could still have the right number of states.
  * @param holders the nodes that hold the manifest
  * @param busyNanos the work that the checkpoint saves
  */
-record Pointer(int version, CheckpointId id, List<Peer> holders, long busyNanos) {
-    static final int VERSION = 5;
-
+record Pointer(String release, CheckpointId id, List<Peer> holders, long busyNanos) {
     StoredFile manifest() {
         return new StoredFile(id.manifest(), holders);
     }
 
-    /** Reads the entries of a log, and passes over those of another version. */
+    /** Reads the entries of a log, and passes over those of another build. */
     static List<Pointer> readAll(List<byte[]> entries) {
         List<Pointer> pointers = new ArrayList<>();
         for (byte[] entry : entries) {
@@ -32,7 +32,7 @@ record Pointer(int version, CheckpointId id, List<Peer> holders, long busyNanos)
                 // A checkpoint can be recomputed, so an unreadable one is as good as none.
             }
         }
-        pointers.removeIf(pointer -> pointer.version() != VERSION);
+        pointers.removeIf(pointer -> !Release.version().equals(pointer.release()));
         return pointers;
     }
 }

@@ -1,4 +1,4 @@
-package org.reachline.cluster;
+package org.reachline.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -3,9 +3,7 @@ package org.reachline.shard.timed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.semantics.Nets;
 import org.reachline.shard.MarkingList;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
@@ -25,11 +23,7 @@ final class MarkingLister {
 
     MarkingLister(SetGraph graph) {
         this.graph = graph;
-        Nets nets = graph.codec().nets();
-        mostPlaces = IntStream.range(0, nets.size())
-                .map(configuration -> nets.get(configuration).placeCount())
-                .max()
-                .orElse(0);
+        mostPlaces = graph.codec().nets().mostPlaces();
     }
 
     /** Until this is called, nothing is listed. */

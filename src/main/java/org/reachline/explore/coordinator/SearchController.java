@@ -15,7 +15,6 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
-import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -215,12 +214,10 @@ final class SearchController {
                 .send(
                         current.owners(),
                         new Order.Survey(balancer.sampleSize(available.size())),
-                        status -> parts.spill()
-                                .divide(status.notesOf(Note.Surveyed.class), states, available.size(), mayWait)
-                                .map(function -> ShardMap.even(function, available.size()))
-                                .ifPresentOrElse(
-                                        map -> move(new Order.Assign(current.epoch() + 1, available, map)),
-                                        () -> poller.afterPause(this::search)));
+                        status -> move(new Order.Assign(
+                                current.epoch() + 1,
+                                available,
+                                parts.spill().divide(status.notesOf(Note.Surveyed.class), states, available.size()))));
     }
 
     private void survey(List<Seat> wanted) {

@@ -1,7 +1,6 @@
 package org.reachline.explore.coordinator;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
@@ -9,6 +8,7 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
 import org.reachline.shard.BitCensus;
+import org.reachline.shard.ShardMap;
 import org.reachline.shard.spill.SpillBudget;
 import org.reachline.task.Progress;
 
@@ -35,8 +35,6 @@ final class SpillPolicy {
     private final Session session;
     private final BooleanSupplier allowed;
     private boolean spilling;
-    private int workers;
-    private long statesAtFailure;
     private long statesAtDivision;
 
     SpillPolicy(Session session, BooleanSupplier allowed) {
@@ -60,7 +58,6 @@ final class SpillPolicy {
             return false;
         }
         spilling = true;
-        statesAtFailure = states;
         return true;
     }
 
@@ -72,13 +69,7 @@ final class SpillPolicy {
                 members.stream().mapToInt(Assignment.Member::threads).max().orElseThrow();
         int perNode = Math.clamp(
                 session.environment().memory().surelyGrantedBytes() / BYTES_PER_WORKER, 1, Math.max(1, threads));
-        workers = perNode * members.size();
         return spilling ? new Spill(perNode) : null;
-    }
-
-    /** Returns how many workers restore a checkpoint. They are few enough to fill up soon, and so to have a sample. */
-    int firstOwners(long checkpointStates) {
-        return Math.clamp((long) ((double) checkpointStates / (statesAtFailure + 1) * workers), 1, workers);
     }
 
     /** Whether some owners should divide this many states anew. */
@@ -86,14 +77,11 @@ final class SpillPolicy {
         return owners > 1 && states / GROWTH_PER_DIVISION > statesAtDivision;
     }
 
-    /** Returns the function for some owners, unless no worker has filled its memory yet and the move may wait. */
-    Optional<byte[]> divide(List<Note.Surveyed> surveys, long states, int owners, boolean mayWait) {
+    /** Returns a map of this many states for some owners. */
+    ShardMap divide(List<Note.Surveyed> surveys, long states, int owners) {
+        statesAtDivision = states;
         BitCensus census =
                 BitCensus.of(surveys.stream().map(Note.Surveyed::sample).toList());
-        if (mayWait && census.markings().isEmpty()) {
-            return Optional.empty();
-        }
-        statesAtDivision = census.markings().isEmpty() ? 0 : states;
-        return Optional.of(census.divide(owners).toBytes());
+        return ShardMap.even(census.divide(owners).toBytes(), owners);
     }
 }

@@ -36,6 +36,7 @@ final class Swapper implements AutoCloseable {
     private @Nullable Turn turn;
     private SliceTree parts = UNDIVIDED;
     private long sampledBytes;
+    private long censusBytes;
 
     Swapper(Supplier<MemoryShards> newTables, SpillBudget budget, BatchStore store, Slices slices) {
         this.newTables = newTables;
@@ -48,7 +49,7 @@ final class Swapper implements AutoCloseable {
         return Optional.ofNullable(turn);
     }
 
-    /** Returns the census of the last slice that was crowded. It is empty if there was none. */
+    /** Returns the latest census of a slice. It is empty before the first turn. */
     BitCensus census() {
         return census;
     }
@@ -123,12 +124,19 @@ final class Swapper implements AutoCloseable {
 
     private void cutShortIfCrowded(Turn current) {
         long bytes = current.tables.memoryBytes();
+        if (!current.growing()) {
+            return;
+        }
         // One that could not be divided is looked at again when it has doubled.
-        if (current.growing() && bytes > Math.max(budget.sliceBytes(), 2 * sampledBytes)) {
+        if (bytes > Math.max(budget.sliceBytes(), 2 * sampledBytes)) {
             sampledBytes = bytes;
             if (divide(current, true)) {
                 current.cutShort();
             }
+        } else if (slices.all().size() == 1 && bytes > 2 * censusBytes) {
+            // The group may need a census before any slice is crowded.
+            censusBytes = bytes;
+            census = current.tables.sampleBits(true);
         }
     }
 

@@ -87,6 +87,9 @@ final class Balancer {
         double bytesPerOwner =
                 MOST_PART_OF_MEMORY * session.environment().memory().limitBytes();
         int forMemory = session.plan().spares().isEmpty() ? 1 : (int) Math.ceil(memoryBytes / bytesPerOwner);
+        if (peakPending < SpillPolicy.CHAIN_FRONTIER) {
+            forMemory = Math.min(forMemory, current.owners().size());
+        }
         return Math.max(session.space().usefulOwners((long) peakPending), forMemory);
     }
 

@@ -20,6 +20,14 @@ import org.reachline.task.Progress;
  * every step that leaves them, so they divide the markings by bits that seldom change, and no longer by a hash.
  */
 final class SpillPolicy {
+    /**
+     * A search with less to expand is a chain. Spread over nodes, it would wait for a message at every step, so it goes to
+     * disk instead.
+     */
+    static final int CHAIN_FRONTIER = 16;
+
+    private static final long CHAIN_STATES = 10_000;
+
     /** Threads with less than this would spend it on their caches. */
     private static final long BYTES_PER_WORKER = 400 << 20;
 
@@ -54,7 +62,8 @@ final class SpillPolicy {
         double mostGrowth =
                 Math.sqrt(SpillBudget.diskPerMemory(session.environment().memory()));
         boolean hopeless = states > FEW_STATES && growth > Math.min(HOPELESS_GROWTH, mostGrowth);
-        if (spilling || hopeless || !allowed.getAsBoolean()) {
+        boolean chain = states > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER && progress.usefulCores() == 1;
+        if (spilling || hopeless || !(chain || allowed.getAsBoolean())) {
             return false;
         }
         spilling = true;

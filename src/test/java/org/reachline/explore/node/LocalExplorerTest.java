@@ -172,6 +172,14 @@ class LocalExplorerTest {
     }
 
     @Test
+    void aLongChainGoesToDiskRatherThanAskForMoreRoom() {
+        try (LocalExplorer explorer = explorer(new MemoryPool(4 << 20))) {
+            Exploration chain = explorer.start(Grids.grid(1, 1_500_000), OPTIONS, 1, () -> false);
+            Grids.assertCounted(chain.outcome().join(), 1, 1_500_000);
+        }
+    }
+
+    @Test
     void givesNoCountWhenNotEvenOneShardFitsAndSaysWhatIsLarge() {
         MemoryPool tiny = new MemoryPool(1 << 10);
         try (LocalExplorer explorer = explorer(tiny)) {

@@ -19,7 +19,13 @@ public final class ClockSets {
     private static final int WORK_PER_TEST = 100;
 
     private static final int FIRST_YOUNG_WORDS = 1 << 12;
+
+    /** Keeps the young nodes within the processor's second cache. */
     private static final int MOST_YOUNG_WORDS = 1 << 15;
+
+    /** The caches are sized anew after this much work, even if it has made few young nodes. */
+    private static final int MOST_WORK_TO_TIDY = 1 << 22;
+
     private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
     private static final int LEAST_WORDS_IF_SHORT = 1 << 14;
     private static final int GROWTH_BEFORE_COLLECTION = 3;
@@ -38,6 +44,7 @@ public final class ClockSets {
     private final CacheSize cacheSize = new CacheSize();
     private final Interner interner = new Interner();
     private long youngLimitWords = FIRST_YOUNG_WORDS;
+    private long workWhenTidied;
     private long droppedWords;
     private long tests;
     private long liveWords;
@@ -255,7 +262,7 @@ public final class ClockSets {
 
     /** Lets go of the sets that are not interned, if they are worth it. */
     public void tidy() {
-        if (store.young.usedWords() > youngLimitWords) {
+        if (store.young.usedWords() > youngLimitWords || work() - workWhenTidied > MOST_WORK_TO_TIDY) {
             dropYoung();
             youngLimitWords = Math.min(MOST_YOUNG_WORDS, 2 * youngLimitWords);
         }
@@ -285,8 +292,9 @@ public final class ClockSets {
     }
 
     private void dropYoung() {
+        int cacheBits = cacheSize.next(work() - workWhenTidied);
+        workWhenTidied = work();
         droppedWords += store.young.usedWords();
-        int cacheBits = cacheSize.next(store.young.usedWords());
         store.dropYoung(cacheBits);
         merger.forget(cacheBits);
         unions.forget(cacheBits);

@@ -23,11 +23,12 @@ import org.reachline.task.MemoryAccount;
  *
  * <p>Reading an old node or looking one up waits for memory, which takes longer than all else that is done with it. So this
  * goes through many pairs of nodes together, a level at a time, and those waits overlap. On the way down, each pair of nodes
- * that must be merged is a <i>request</i>, whose complement stands for its results in its parents' entries. On the way up,
+ * that must be merged is a <i>request</i>, whose number's complement stands for its results in its parents' entries. On the way up,
  * the results take its place.
  */
 final class Merger {
     private static final int AT_ONCE = 64;
+    private static final int WORDS_AT_ONCE = 1 << 13;
 
     // A draft is a request that is merged but has no result yet. Its two lists of entries lie on the stack.
     private static final int REQUEST = 0;
@@ -73,7 +74,7 @@ final class Merger {
         cache.clear(cacheBits);
     }
 
-    /** Returns the words of all the unions' nodes so far. */
+    /** Returns a measure of its work so far: the requests, and the entries of their unions. */
     long work() {
         return work;
     }
@@ -99,12 +100,12 @@ final class Merger {
     private void answer(int first, int limit) {
         int firstDraft = draftsEnd;
         int base = stack.top;
-        for (int from = first; from < limit; from += AT_ONCE) {
+        for (int from = first; from < limit; ) {
             if (drafts.length - draftsEnd < AT_ONCE * DRAFT_INTS) {
                 drafts = memory.resize(drafts, 2L * drafts.length);
             }
             firstListed = limit;
-            draftAll(from, Math.min(limit, from + AT_ONCE));
+            from = draftSome(from, Math.min(limit, from + AT_ONCE));
             answer(limit, requestCount);
             finishAll(firstDraft);
             requestCount = limit;
@@ -172,13 +173,15 @@ final class Merger {
         requests[request] = result;
     }
 
-    private void draftAll(int from, int to) {
+    /** Drafts at least one request, and returns the first that it has left. */
+    private int draftSome(int from, int to) {
         for (int request = from; request < to; request++) {
             operands[2 * (request - from)] = unionOf(requests[request]);
             operands[2 * (request - from) + 1] = newOf(requests[request]);
         }
         store.prefetch(operands, 2 * (to - from));
-        for (int request = from; request < to; request++) {
+        int request = from;
+        for (int base = stack.top; request < to && stack.top - base < WORDS_AT_ONCE; request++) {
             int known = unionOf(requests[request]);
             int offered = newOf(requests[request]);
             if (known == EMPTY) {
@@ -187,6 +190,8 @@ final class Merger {
                 draft(request, known, offered);
             }
         }
+        work += request - from;
+        return request;
     }
 
     private void draftCopy(int request, int address) {

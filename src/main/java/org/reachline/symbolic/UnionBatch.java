@@ -8,7 +8,7 @@ import org.reachline.clocks.Prefetch;
 
 /**
  * Unions of {@link LabelledSets} that are put off, to be computed together. Until then a <i>ticket</i> stands for each, which
- * is a positive number and no set. It holds at most {@link Prefetch#AT_ONCE}. One thread uses it at a time.
+ * is a positive number and no set. It takes at most {@link Prefetch#AT_ONCE} sets. One thread uses it at a time.
  */
 public final class UnionBatch {
     private static final int FIRST_TICKET = UNIT + 1;

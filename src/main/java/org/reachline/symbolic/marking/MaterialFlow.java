@@ -2,6 +2,7 @@ package org.reachline.symbolic.marking;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -18,7 +19,15 @@ import org.reachline.semantics.Net;
 final class MaterialFlow {
     private static final int UNREACHED = 0;
 
+    /** Its vertices are the instances, and after those the places through which material flows. */
     private final SetMultimap<Integer, Integer> successors = LinkedHashMultimap.create();
+
+    private int vertices;
+
+    /** The numbers of all instances lie below a limit. */
+    MaterialFlow(int instanceLimit) {
+        vertices = instanceLimit;
+    }
 
     /** Adds the flows of a configuration. Instances are numbered by a function of their places. */
     void add(Net net, IntUnaryOperator instanceOfPlace) {
@@ -35,23 +44,23 @@ final class MaterialFlow {
             transition.takes().forEach(take -> emptiers.putAll(take.place(), drivers));
         }
         for (int place : fillers.keySet()) {
-            Set<Integer> own = fillers.get(place);
-            if (net.configuration().places().get(place).tokens() == 0) {
-                emptiers.get(place).stream()
-                        .filter(emptier -> !own.contains(emptier))
-                        .forEach(emptier -> own.forEach(filler -> successors.put(filler, emptier)));
+            Set<Integer> receivers = Sets.difference(emptiers.get(place), fillers.get(place));
+            if (net.configuration().places().get(place).tokens() == 0 && !receivers.isEmpty()) {
+                int buffer = vertices++;
+                fillers.get(place).forEach(filler -> successors.put(filler, buffer));
+                successors.putAll(buffer, receivers);
             }
         }
     }
 
     /**
-     * Returns each instance's stage, from 1 where material enters. One outside the flow has that of the nearest inside it, or
+     * Returns each instance's stage, which grows from 1 where material enters. One outside the flow has that of the nearest inside it, or
      * 0 if there is none, as in a closed loop.
      *
      * @param groups the instances that are neighbours of each other
      */
-    int[] stages(int instances, int[][] groups) {
-        int[] stages = new int[instances];
+    int[] stages(int[][] groups) {
+        int[] stages = new int[vertices];
         Set<Integer> fed = Set.copyOf(successors.values());
         successors.keySet().stream().filter(instance -> !fed.contains(instance)).forEach(source -> stages[source] = 1);
         spread(stages, successors, 1);

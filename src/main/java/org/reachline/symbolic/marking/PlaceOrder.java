@@ -101,12 +101,12 @@ public final class PlaceOrder {
     }
 
     private int[] stages(Nets nets, int[] instanceOfClass, int[][] groups) {
-        MaterialFlow flow = new MaterialFlow();
+        MaterialFlow flow = new MaterialFlow(classes.length);
         for (int index = 0; index < nets.size(); index++) {
             int configuration = index;
             flow.add(nets.get(configuration), place -> instanceOfClass[classOf(configuration, place)]);
         }
-        return flow.stages(classes.length, groups);
+        return flow.stages(groups);
     }
 
     /** Ranks the instances by their longest timers. A rank ends only where the next timer is at least twice as long. */

@@ -39,6 +39,8 @@ A search stops at foreign markings, at new ones and at states without a successo
 Half of its time went into looking states up in the visited diagram, a chain of cache misses. Expanding a visited state again is harmless, so
 look-ups now thin out while all states are new. With a table that fits the cache, that took the three timers from 4.9 s to 4.2 s.
 
+Counting only the new states, not the whole union again, saved 8% on five furnaces. Searches three times as long for the same cost of adding saved 7% more.
+
 | Model, search only | Sets alone | With single states |
 |---|---|---|
 | Four furnaces and a crane, 8.2e5 states | 14.1 s | 5.5 s |
@@ -59,5 +61,6 @@ turn to single states, and `safety_8` expands 2,464 states so; their work in wor
 ## What is left
 
 - A step in a wide window that lets two clocks run on has as many successors as moments, in a diagram with an entry for each. Only zones would hold those compactly.
-- Lines of furnaces take two to three times as long as at db93b1b, whose tables step one state faster than `Stepper` does. They also gain nothing from more threads.
+- Lines of furnaces take three to four times as long as at db93b1b. Stepping is a third of that time, and most of the rest is adding scattered states to
+  diagrams and collecting those. A marking that held such states in a plain table to the end would save it, but batches, checkpoints and the count would have to know.
 - The search for a trace is still guided by guesses, and holds a few hundred bytes a marking when they fail.

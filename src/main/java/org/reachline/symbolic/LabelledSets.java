@@ -60,11 +60,16 @@ public final class LabelledSets {
     public int union(int one, int other) {
         int union = recallUnion(one, other);
         if (union == EMPTY) {
-            int fitted = fit(other, one);
-            union = ClockSets.unionOf(sets.addNew(fit(one, fitted), fitted));
+            union = ClockSets.unionOf(addUnshared(one, other));
             rememberUnion(one, other, union);
         }
         return union;
+    }
+
+    /** Does as {@link #addNew} for an offered set that need not be interned, and asks no memo. Neither is empty. */
+    public long addUnshared(int known, int offered) {
+        int fitted = fit(offered, known);
+        return sets.addNew(fit(known, fitted), fitted);
     }
 
     /** Returns the union of an interned set and another if it is remembered, or else the empty set. */

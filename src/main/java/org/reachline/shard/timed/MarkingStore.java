@@ -171,13 +171,9 @@ final class MarkingStore implements ClockSets.Roots {
     void addVisited(int[] marking, int expanded) {
         KeyTable table = tableOf(shardOf(marking));
         int slot = table.find(marking, 0, codec.hash(marking, 0));
-        int before = table.value(slot);
-        table.setValue(slot, sets.union(before, expanded));
-        count(
-                marking,
-                0,
-                shardOf(marking),
-                sets.diagrams().size(table.value(slot)) - sets.diagrams().size(before));
+        long added = sets.addUnshared(table.value(slot), expanded);
+        table.setValue(slot, ClockSets.unionOf(added));
+        count(marking, 0, shardOf(marking), sets.diagrams().size(ClockSets.newOf(added)));
     }
 
     private int shardOf(int[] marking) {

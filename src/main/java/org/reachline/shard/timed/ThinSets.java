@@ -24,7 +24,7 @@ final class ThinSets {
     /** Keeps a search's table in the processor's cache, unless adding its states to the store would take longer than it. */
     private static final long USUAL_WORK_OF_A_SEARCH = 1 << 20;
 
-    private static final int WORK_PER_WORD_ADDED = 2;
+    private static final int WORK_PER_WORD_ADDED = 6;
     private static final long MOST_WORK_OF_A_SEARCH = 1 << 25;
     /** Sets must cost this many times as much as single states, since they may grow where those cannot. */
     private static final int MARGIN = 2;

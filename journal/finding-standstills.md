@@ -21,12 +21,13 @@ A state that moves by itself is no standstill, so only the others matter, and fe
 to a declared state, which the driver judges once; the task carries that as one bit of the switch, so stored results stay right.
 
 - **Sets of clock values.** Every state at rest can wait until all its clocks have stopped. If that one state can get moving, so can all
-  of the marking's. An urgent marking is left to the states that its switches lead to. Of what remains, one state at a time is tried, and
-  settles all that can follow its path ([thin sets](thin-sets.md)). This
+  of the marking's. An urgent marking can move if its switches lead to a set that can. At first it was left to that set whatever became
+  of it, so a standstill was reported only in the switch's target, and showed as new or fixed when a switch became urgent. Of what remains,
+  one state at a time is tried, and settles all that can follow its path ([thin sets](thin-sets.md)). This
   runs in the final count, not in the search.
 - **Packed states.** Each state that only switches leave is asked about.
 - **Composition.** A greatest fixed point over the moments without a step. Its paths end in any state that waits into the target, so the
-  target leaves out what a state passes after missing a way out. If nothing is left, it declines: 1 of 8,000 dense random models with
+  target leaves out what a state passes after missing a way out. If nothing is left of a configuration's standstills, it declines: 1 of 8,000 dense random models with
   `anytime`, and none of 8,000 without.
 
 ## What failed

@@ -7,7 +7,6 @@ import java.util.Map;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
-import org.reachline.model.Model;
 
 /** Tells which absent findings a complete result rules out. The others it says nothing about. */
 final class Coverage {
@@ -52,8 +51,6 @@ final class Coverage {
         }
         return switch (property) {
             case NO_INVARIANT_DROPPED -> true;
-            // An engine may show a standstill only where an urgent switch has taken it.
-            case NO_STANDSTILL -> enters(configuration) && (verdict.holds() || !hasUrgentSwitch(configuration));
             // It is also listed where it fails in one configuration and is undecided in another.
             case NO_TIME_LOCK -> enters(configuration) && verdict.holds();
             default -> enters(configuration);
@@ -64,13 +61,6 @@ final class Coverage {
         return parsed.findingRules()
                 .waivedIn()
                 .containsKey(Allowance.named(rule).orElseThrow());
-    }
-
-    private boolean hasUrgentSwitch(String configuration) {
-        Model model = parsed.model();
-        return model.switches().stream()
-                .anyMatch(change -> change.urgent()
-                        && model.configurations().get(change.source()).name().equals(configuration));
     }
 
     private boolean enters(String name) {

@@ -33,7 +33,7 @@ final class Standstills {
         escaped = task.holdEach(_ -> Forest.EMPTY);
     }
 
-    /** Returns a target for each configuration that has a standstill to which a path can be given. */
+    /** Returns a target for each configuration that has a standstill. Declines if it cannot give the path to one. */
     static List<Target> of(SymbolicTask task, Reachability reachability) {
         Standstills standstills = new Standstills(task, reachability);
         try {
@@ -60,7 +60,7 @@ final class Standstills {
             }
         }
         List<Target> targets = new ArrayList<>();
-        boolean anyStandstill = false;
+        boolean anyWithoutPath = false;
         for (Mode mode : task.modes) {
             if (idleWithEdge(mode) != Forest.EMPTY) {
                 Forest.Root sure = forest.hold(closure(
@@ -74,7 +74,7 @@ final class Standstills {
                 } else {
                     sure.close();
                     int waiting = waitingInto(mode, idleWithEdge(mode));
-                    anyStandstill |= forest.intersection(
+                    anyWithoutPath |= forest.intersection(
                                     forest.intersection(
                                             waiting, idle.get(mode.index()).get()),
                                     reachability.states(mode))
@@ -82,7 +82,7 @@ final class Standstills {
                 }
             }
         }
-        if (anyStandstill && targets.isEmpty()) {
+        if (anyWithoutPath) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "composition cannot give the path to this model's standstill; use --method explore");

@@ -21,10 +21,9 @@ import org.reachline.semantics.Nets;
 import org.reachline.symbolic.marking.MarkingCodec;
 
 /**
- * Looks for standstills in sets of reachable states. If it is shown all of a task's sets, it finds one just if there is
- * one. Nearly every set is settled as a whole. Of the others it tries one state at a time, and with each that can move
- * it settles all that can do so by the same path. One thread uses it
- * at a time.
+ * Looks for standstills in sets of reachable states. Nearly every set is settled as a whole. Of the others it tries one
+ * state at a time, and with each that can move it settles all that can do so by the same path. One thread uses it at a
+ * time.
  */
 public final class StandstillFinder {
     private static final int MOST_TRIES_IN_A_SET = 200_000;
@@ -59,7 +58,7 @@ public final class StandstillFinder {
     /** Returns a state of a source, whose moves have been found, that is a standstill. */
     public Optional<State> find(StateSets from, int source) {
         if (isUrgent(from, source)) {
-            return isDecidedElsewhere(statesAt(from.markings, source, from.sets[source]))
+            return switchesToMovement(statesAt(from.markings, source, from.sets[source]))
                     ? Optional.empty()
                     : firstStandstill(from, source, _ -> true);
         }
@@ -77,11 +76,8 @@ public final class StandstillFinder {
         return state;
     }
 
-    /**
-     * Whether switches lead from all of some urgent states out to movement, or to states that are neither urgent nor
-     * deadlocks. Those are standstills too, if one of the urgent states is.
-     */
-    private boolean isDecidedElsewhere(States urgent) {
+    /** Whether the same switches lead from all of some urgent states to states that can move. False if it cannot tell. */
+    private boolean switchesToMovement(States urgent) {
         Set<IntArrayList> seen = new HashSet<>(List.of(urgent.marking()));
         Queue<States> pending = new ArrayDeque<>(List.of(urgent));
         while (!pending.isEmpty()) {
@@ -90,7 +86,9 @@ public final class StandstillFinder {
             next.add(states.marking().elements(), 0, states.set());
             graph.findMoves(next, moves);
             boolean passing = isUrgent(next, 0);
-            if (passing ? hasExitToMovement() : !graph.anyDeadlock(next, 0, states.set())) {
+            if (passing
+                    ? hasExitToMovement()
+                    : !graph.anyDeadlock(next, 0, states.set()) && find(next, 0).isEmpty()) {
                 return true;
             }
             if (passing) {

@@ -12,8 +12,7 @@ public record Goal(Kind kind, int configuration, int index) {
         EXIT,
         /**
          * The state is no deadlock, yet no path from it fires a transition that falls due. The index is 0. An engine
-         * gives a path to one in each configuration that has one, since revisions are compared by those. It may leave
-         * out a state that an urgent switch takes to another standstill.
+         * gives a path to one in each configuration that has one, since revisions are compared by those.
          */
         STANDSTILL,
         /** Steps alone never let time pass again. The index is 0. No engine looks for it. */

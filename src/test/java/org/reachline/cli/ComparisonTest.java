@@ -95,6 +95,21 @@ final class ComparisonTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"--method=compose", "--no-reuse"})
+    void aStandstillCountsWhereAnUrgentSwitchOnlyLeadsToAnother(String method) throws IOException {
+        String optional = PARTS + """
+                configuration A { instance m : Jam }
+                configuration B { instance m : Jam }
+                switch go : A -> B when m.b keep all  switch again : B -> B keep all
+                """;
+        String urgent = optional.replace("switch go", "urgent switch go");
+
+        assertThat(compare(optional, urgent, method).known())
+                .containsExactly("no_standstill in A", "no_standstill in B");
+        assertThat(compare(urgent, optional, method).fresh()).isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"allow no_standstill", "allow no_standstill in B"})
     void aWaiverFixesNothing(String waiver) throws IOException {
         Against against = compare(STANDS_IN_B, STANDS_IN_B + waiver);

@@ -20,10 +20,7 @@ public final class Outcomes {
     public static void assertAgree(Task task, Outcome expected, Outcome outcome, String description) {
         assertThat(outcome.complete()).as(description).isTrue();
         assertThat(outcome.shares()).as(description).isEqualTo(expected.shares());
-        assertThat(goalsBesideStandstills(outcome))
-                .as(description)
-                .containsExactlyInAnyOrderElementsOf(goalsBesideStandstills(expected));
-        assertThat(hasStandstill(outcome)).as(description + ", standstill").isEqualTo(hasStandstill(expected));
+        assertThat(goals(outcome)).as(description).containsExactlyInAnyOrderElementsOf(goals(expected));
         assertThat(outcome.witnesses())
                 .as(description)
                 .allMatch(witness ->
@@ -31,14 +28,10 @@ public final class Outcomes {
     }
 
     public static boolean hasStandstill(Outcome outcome) {
-        return goalsBesideStandstills(outcome).size() < outcome.witnesses().size();
+        return goals(outcome).stream().anyMatch(goal -> goal.kind() == Goal.Kind.STANDSTILL);
     }
 
-    /** An engine need not tell of a standstill in each configuration that has one. */
-    private static List<Goal> goalsBesideStandstills(Outcome outcome) {
-        return outcome.witnesses().stream()
-                .map(Witness::goal)
-                .filter(goal -> goal.kind() != Goal.Kind.STANDSTILL)
-                .toList();
+    private static List<Goal> goals(Outcome outcome) {
+        return outcome.witnesses().stream().map(Witness::goal).toList();
     }
 }

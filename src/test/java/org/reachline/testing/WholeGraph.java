@@ -80,7 +80,7 @@ public final class WholeGraph {
                 .allMatch(place -> state.marking()[place] == 0 || state.clocks()[place] == stops[place]);
     }
 
-    public boolean isUrgent(State state) {
+    private boolean isUrgent(State state) {
         return model.switches().stream()
                 .anyMatch(change -> change.urgent()
                         && change.source() == state.configuration()

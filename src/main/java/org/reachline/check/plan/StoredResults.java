@@ -21,7 +21,7 @@ import org.reachline.task.Outcome;
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] MARKINGS = "markings 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] MARKINGS = "markings 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;

@@ -53,14 +53,9 @@ final class BuiltInPropertiesTest {
                         .join();
 
                 assertThat(result).as(text).isInstanceOf(Result.Complete.class);
-                Set<String> found = failing(result, "no_standstill");
-                Set<String> expected = graph.configurationsOf(graph.unplannedStandstills().stream());
-                assertThat(expected).as("seed %d: %s", seed, text).containsAll(found);
-                assertThat(found)
+                assertThat(failing(result, "no_standstill"))
                         .as("seed %d: %s", seed, text)
-                        .containsAll(graph.configurationsOf(
-                                graph.unplannedStandstills().stream().filter(state -> !graph.isUrgent(state))));
-                assertThat(found.isEmpty()).as("seed %d: %s", seed, text).isEqualTo(expected.isEmpty());
+                        .isEqualTo(graph.configurationsOf(graph.unplannedStandstills().stream()));
                 Set<String> locked = graph.configurationsOf(graph.timeLocks().stream());
                 assertThat(failing(result, "no_time_lock"))
                         .as("seed %d: %s", seed, text)

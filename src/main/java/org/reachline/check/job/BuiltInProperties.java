@@ -29,7 +29,7 @@ final class BuiltInProperties {
     private final ImmutableListMultimap<Integer, KeepLoss> lossesBySource;
     private final PlannedEnds plannedEnds;
 
-    BuiltInProperties(ParsedModel parsed) {
+    BuiltInProperties(ParsedModel parsed, Runnable interruption) {
         model = parsed.model();
         rules = parsed.findingRules();
         List<KeepLoss> losses = KeepLoss.in(model).stream()
@@ -37,7 +37,7 @@ final class BuiltInProperties {
                         !allows(Allowance.KEEP_ALL_LOSES_NOTHING, loss.change().source()))
                 .toList();
         lossesBySource = Multimaps.index(losses, loss -> loss.change().source());
-        plannedEnds = new PlannedEnds(model, rules);
+        plannedEnds = new PlannedEnds(model, rules, interruption);
     }
 
     /** Returns the model that the engines are to check: the user's, with the further invariants. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -64,6 +65,9 @@ final class JobDriver implements Job {
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
 
+    /** A step that ends the job is on its way, so no other need be finished. */
+    private volatile boolean endQueued;
+
     /** It has ended its tasks, and waits only for the paths to what they had met. */
     private boolean givingUp;
 
@@ -80,7 +84,7 @@ final class JobDriver implements Job {
         this.parsed = parsed;
         this.runner = runner;
         steps = MoreExecutors.newSequentialExecutor(executor);
-        properties = new BuiltInProperties(parsed);
+        properties = new BuiltInProperties(parsed, this::yieldToEnd);
         failFast = options.failFast();
         this.options = (properties.waivesGoals() ? options.withoutFailFast() : options).forTasks();
         agenda = new Agenda(properties, traces);
@@ -120,7 +124,7 @@ final class JobDriver implements Job {
 
     @Override
     public void cancel() {
-        step(() -> finish(label.cancelled()));
+        endBy(() -> finish(label.cancelled()));
     }
 
     boolean ranOutOfHeap() {
@@ -134,9 +138,21 @@ final class JobDriver implements Job {
                 .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
                 .thenAccept(late -> {
                     if (late) {
-                        step(() -> giveUp(error, millis / TIME_LIMIT_PER_TRACING));
+                        endBy(() -> giveUp(error, millis / TIME_LIMIT_PER_TRACING));
                     }
                 });
+    }
+
+    private void endBy(Runnable ending) {
+        endQueued = true;
+        step(ending);
+    }
+
+    /** Lets a cancellation or the time limit cut short the searches that a step does itself. */
+    private void yieldToEnd() {
+        if (endQueued && !givingUp) {
+            throw new CancellationException();
+        }
     }
 
     /** Takes in an event. Only the last of those that queue up is followed by a new plan. */
@@ -152,6 +168,9 @@ final class JobDriver implements Job {
                     proceed();
                 }
             } catch (RuntimeException | Error failure) {
+                if (failure instanceof CancellationException && endQueued && !givingUp) {
+                    return;
+                }
                 ranOutOfHeap = failure instanceof OutOfMemoryError;
                 finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
             }
@@ -223,7 +242,7 @@ final class JobDriver implements Job {
         } catch (NoVerdictException undecided) {
             return failed(Failures.describe(undecided));
         }
-        TimeLocks timeLocks = TimeLocks.in(parsed, answers);
+        TimeLocks timeLocks = TimeLocks.in(parsed, answers, this::yieldToEnd);
         reported =
                 Stream.concat(reported.stream(), timeLocks.witnesses().stream()).toList();
         return new Verdicts(parsed, answers, agenda.counterexamples(reported))

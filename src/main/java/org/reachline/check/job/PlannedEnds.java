@@ -13,13 +13,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.reachline.interpreter.Edge;
+import org.reachline.check.EndSearch;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
 import org.reachline.interpreter.StandstillSearch;
 import org.reachline.interpreter.StateSearch;
 import org.reachline.language.text.Allowance;
-import org.reachline.language.text.DependencyOrder;
 import org.reachline.language.text.FindingRules;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
@@ -39,11 +38,6 @@ import org.reachline.task.Witness;
  * searched state by state, which only a small one allows.
  */
 final class PlannedEnds {
-    private static final long WORK = 400_000_000;
-
-    /** A state that a search holds costs this much work for each byte, which limits its memory. */
-    private static final int WORK_OF_A_BYTE = 8;
-
     private final Model model;
     private final FindingRules rules;
     private final Interpreter interpreter;
@@ -53,13 +47,14 @@ final class PlannedEnds {
     /** The planned ends, and the configurations from which switches lead to one. */
     private final Set<Integer> mayEnd = new HashSet<>();
 
-    private final SearchBudget budget = new SearchBudget(WORK);
+    private final EndSearch ends;
     private final IdentityHashMap<Witness, Optional<Witness>> judged = new IdentityHashMap<>();
 
-    PlannedEnds(Model model, FindingRules rules) {
+    PlannedEnds(Model model, FindingRules rules, Runnable interruption) {
         this.model = model;
         this.rules = rules;
         interpreter = new Interpreter(model);
+        ends = new EndSearch(interpreter, this::isEnd, new SearchBudget(EndSearch.MOST_WORK, interruption));
         standstills = new StandstillSearch(model, interpreter);
         switchesFrom = model.switchesBySource().stream()
                 .map(indexes -> indexes.stream().map(model.switches()::get).toList())
@@ -151,10 +146,10 @@ final class PlannedEnds {
 
     private List<Witness> search(Set<Integer> open) {
         List<Witness> found = new ArrayList<>();
-        StateSearch search = new StateSearch(model, interpreter, budget);
+        StateSearch search = new StateSearch(model, interpreter, ends.budget());
         try {
             search.run(List.of(model.initial()), state -> {
-                hold(state);
+                ends.hold(state);
                 if (open.contains(state.configuration()) && isUnplanned(state)) {
                     found.add(search.witness(standstillIn(state.configuration()), state));
                     open.remove(state.configuration());
@@ -172,21 +167,7 @@ final class PlannedEnds {
     }
 
     private boolean isUnplanned(State state) {
-        return standstills.isStandstill(state)
-                && DependencyOrder.findCycle(List.of(state), this::successors).isPresent();
-    }
-
-    /** A deadlock that is not planned leads to itself, so that every path that ends badly is a cycle. */
-    private List<State> successors(State state) {
-        List<State> targets = interpreter.within(budget).edges(state).stream()
-                .map(Edge::target)
-                .toList();
-        targets.forEach(this::hold);
-        return targets.isEmpty() && !isEnd(state.configuration()) ? List.of(state) : targets;
-    }
-
-    private void hold(State state) {
-        budget.spend(WORK_OF_A_BYTE * State.heapBytes(state.marking().length));
+        return standstills.isStandstill(state) && ends.mayMissAllEnds(state);
     }
 
     private boolean isDetour(Switch change) {

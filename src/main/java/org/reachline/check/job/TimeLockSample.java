@@ -38,14 +38,17 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
 
     private static final long BYTES_OF_ALL_STATES = 32 << 20;
 
-    static TimeLockSample of(Task task, BigInteger states) {
+    static TimeLockSample of(Task task, BigInteger states, Runnable interruption) {
         Interpreter interpreter = new Interpreter(task.model());
         boolean small = states.compareTo(BigInteger.valueOf(mostStates(task.model()))) <= 0;
         Map<Integer, Witness> found = new TreeMap<>();
         boolean exhaustive = searchNearestFirst(
-                task, interpreter, new SearchBudget(small ? WORK_OF_ALL_STATES : WORK_OF_NEAREST_STATES), found);
+                task,
+                interpreter,
+                new SearchBudget(small ? WORK_OF_ALL_STATES : WORK_OF_NEAREST_STATES, interruption),
+                found);
         if (!exhaustive) {
-            walk(task, interpreter, found);
+            walk(task, interpreter, new SearchBudget(WORK_OF_WALKS, interruption), found);
         }
         return new TimeLockSample(List.copyOf(found.values()), exhaustive);
     }
@@ -77,8 +80,7 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
     }
 
     /** No step leaves a time lock, so random walks fall into those that lie deep. */
-    private static void walk(Task task, Interpreter plain, Map<Integer, Witness> found) {
-        SearchBudget budget = new SearchBudget(WORK_OF_WALKS);
+    private static void walk(Task task, Interpreter plain, SearchBudget budget, Map<Integer, Witness> found) {
         Interpreter interpreter = plain.within(budget);
         SplittableRandom random = new SplittableRandom(0);
         try {

@@ -44,7 +44,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
             .build();
 
     /** The answers cover the model's graph. */
-    static TimeLocks in(ParsedModel parsed, List<PartAnswer> answers) {
+    static TimeLocks in(ParsedModel parsed, List<PartAnswer> answers, Runnable interruption) {
         List<Witness> witnesses = new ArrayList<>();
         SortedSet<Integer> undecided = new TreeSet<>();
         TraceBudget traces = new TraceBudget(Witness.MAX_MOVES);
@@ -54,7 +54,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toCollection(HashSet::new));
             if (!open.isEmpty()) {
-                TimeLockSample sample = sample(answer);
+                TimeLockSample sample = sample(answer, interruption);
                 for (Witness witness :
                         answer.part().lift(sample.witnesses(), traces).witnesses()) {
                     if (open.remove(witness.goal().configuration())) {
@@ -74,13 +74,13 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                 && !TimeLockProof.succeeds(net, parsed.model().rules(), share.neverFired());
     }
 
-    private static TimeLockSample sample(PartAnswer answer) {
+    private static TimeLockSample sample(PartAnswer answer, Runnable interruption) {
         byte[] task = answer.part().canonical().bytes();
         TimeLockSample sample = SAMPLES.getIfPresent(ByteBuffer.wrap(task));
         if (sample == null) {
             BigInteger states =
                     answer.shares().values().stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add);
-            sample = TimeLockSample.of(CanonicalTask.decode(task), states);
+            sample = TimeLockSample.of(CanonicalTask.decode(task), states, interruption);
             SAMPLES.put(ByteBuffer.wrap(task), sample);
         }
         return sample;

@@ -1,0 +1,62 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ForwardingList;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Job;
+import org.reachline.check.ScriptedRunner;
+import org.reachline.check.Status;
+import org.reachline.language.ModelReader;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Outcome;
+import org.reachline.task.Share;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+/** A job that is told to end does not first finish the searches that follow its last task. */
+final class InterruptionTest {
+    private static final String LOOP_WITHOUT_DELAY = """
+            module Spinner { place a = 1, b, timer = 1  transition x : a -> b  transition y : b -> a
+              transition ring : timer[7, inf] -> timer }
+            configuration C { instance s : Spinner }
+            """;
+
+    private static final String PLANNED_END = """
+            module Batch { place todo = 1, done  transition work : todo -> done }
+            configuration Run { instance b : Batch }  configuration Off extends Run { }
+            initial Run  allow deadlock in Off
+            switch stop : Run -> Off when b.done keep all
+            """;
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOOP_WITHOUT_DELAY, PLANNED_END})
+    void aJobThatIsCancelledWhileItTakesInItsLastAnswerEndsAsCancelled(String text) {
+        AtomicReference<Job> job = new AtomicReference<>();
+        ScriptedRunner runner = new ScriptedRunner(0, task -> {
+            Outcome outcome = PlainExplorer.explore(task);
+            List<Share> cancelsWhenRead = new ForwardingList<>() {
+                @Override
+                protected List<Share> delegate() {
+                    job.get().cancel();
+                    return outcome.shares();
+                }
+            };
+            return new Outcome(true, cancelsWhenRead, outcome.witnesses(), outcome.work());
+        });
+        job.set(JobDriver.start(
+                JobLabel.of("model", "job", Duration.ZERO),
+                ModelReader.parse(Models.sources(text)),
+                CheckOptions.DEFAULT,
+                runner,
+                Runnable::run));
+
+        runner.answerAll(_ -> true);
+
+        assertThat(job.get().result().resultNow().status()).isEqualTo(Status.CANCELLED);
+    }
+}

@@ -10,9 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.JobWatcher;
@@ -24,6 +22,7 @@ import org.reachline.cli.option.Limits;
 import org.reachline.cli.output.ExportFile;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.export.GraphExport;
+import org.reachline.export.Marks;
 import org.reachline.model.Model;
 import org.reachline.report.Json;
 import org.reachline.report.Printable;
@@ -129,11 +128,7 @@ final class ExportCommand implements Callable<Integer> {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
         Limits limits = venue.limits();
         GraphExport export = new GraphExport(
-                checked,
-                result.failedProperties().stream().map(PropertyResult::name).collect(Collectors.toSet()),
-                limits.threads(),
-                MemoryPool.ofProcess(limits.memoryBytes()),
-                progress::set);
+                checked, Marks.of(result), limits.threads(), MemoryPool.ofProcess(limits.memoryBytes()), progress::set);
         try (ProgressLine _ = new ProgressLine(
                 spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {
             long edges = export.write(result.states(), result.edges(), chosen, file.stream());

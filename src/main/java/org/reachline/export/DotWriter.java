@@ -9,7 +9,7 @@ import org.reachline.model.State;
 import org.reachline.report.Markings;
 import org.reachline.report.Printable;
 
-/** Graphviz's format. A state shows its configuration and marked places, and is red if it is a deadlock.
+/** Graphviz's format. A state shows its configuration and marked places, and is red if it is a deadlock that is not planned.
  * Other findings are named beside it, and make it orange. */
 record DotWriter(Model model, Supplier<StateFindings> findings) implements GraphWriter {
     /** Graphviz refuses a line of 16,384 bytes, and cannot lay out far shorter ones. Lines end at a space if they can. */
@@ -32,7 +32,9 @@ record DotWriter(Model model, Supplier<StateFindings> findings) implements Graph
         String found = findings.get().in(state).stream().map(DotWriter::escape).collect(Collectors.joining("\\n"));
         return "  " + number + " [label=\"" + label + '"'
                 + (found.isEmpty() ? "" : ", xlabel=\"" + found + '"')
-                + (deadlock ? ", color=red" : found.isEmpty() ? "" : ", color=orange")
+                + (deadlock && !findings.get().endsAsPlanned(state)
+                        ? ", color=red"
+                        : found.isEmpty() ? "" : ", color=orange")
                 + (number == 0 ? ", peripheries=2];\n" : "];\n");
     }
 

@@ -7,7 +7,6 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +19,8 @@ import org.reachline.task.Progress;
 /**
  * Streams the state graph of a checked model, and fails unless it has the very counts that the check reported. Every
  * walk numbers the states alike.
- *
- * @param failedProperties the built-in properties whose failing states are to be marked
  */
-public record GraphExport(
-        Model model, Set<String> failedProperties, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
+public record GraphExport(Model model, Marks marks, int threads, MemoryPool memory, Consumer<Progress> onProgress) {
     public static final int MOST_STATES = 1_000_000_000;
 
     private static final int BUFFER_BYTES = 1 << 16;
@@ -69,7 +65,7 @@ public record GraphExport(
     }
 
     private Supplier<StateFindings> findings() {
-        return ThreadLocal.withInitial(() -> new StateFindings(model, failedProperties))::get;
+        return ThreadLocal.withInitial(() -> new StateFindings(model, marks))::get;
     }
 
     private static int withinLimit(BigInteger states) {

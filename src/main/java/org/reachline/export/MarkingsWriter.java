@@ -19,11 +19,12 @@ record MarkingsWriter(Model model, Supplier<StateFindings> findings) implements 
     @Override
     public String state(int number, State state, boolean deadlock) {
         List<String> found = findings.get().in(state);
+        String ending = findings.get().endsAsPlanned(state) ? "planned end" : "deadlock";
         return Stream.of(
                         Integer.toString(number),
                         model.configurations().get(state.configuration()).name(),
                         String.join(" ", Markings.describe(model, state)),
-                        Stream.concat(deadlock ? Stream.of("deadlock") : Stream.empty(), found.stream())
+                        Stream.concat(deadlock ? Stream.of(ending) : Stream.empty(), found.stream())
                                 .collect(Collectors.joining(", ")))
                 .map(Printable::line)
                 .collect(Collectors.joining("\t", "", "\n"));

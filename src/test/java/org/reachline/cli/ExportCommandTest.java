@@ -118,6 +118,29 @@ class ExportCommandTest {
                         "  2 [label=\"C\\n2*gate.crushed\", xlabel=\"invariant gate.whole\", color=red];");
     }
 
+    @Test
+    void whatTheModelAllowsIsNotMarkedAsAFinding() throws IOException {
+        Path table = outputs.resolve("states.tsv");
+
+        export("""
+                module Gate { place idle = 1, jammed, done  transition jam : idle -> jammed  transition go : idle -> done }
+                configuration Run { instance gate : Gate }
+                configuration Manual extends Run { }  configuration Off { }
+                initial Run  allow deadlock in Off  allow no_standstill in Manual
+                switch stop : Run -> Off when gate.done
+                switch help : Run -> Manual when gate.jammed keep gate  switch retry : Manual -> Manual keep gate
+                """, "graph.dot", "--markings=" + table).expect(0);
+
+        assertThat(Files.readAllLines(table))
+                .map(line -> line.substring(line.indexOf('\t') + 1))
+                .contains(
+                        "Run\tgate.jammed\tproperty no_standstill",
+                        "Run\tgate.done\t",
+                        "Manual\tgate.jammed\t",
+                        "Off\t\tplanned end");
+        assertThat(outputs.resolve("graph.dot")).content().doesNotContain("color=red");
+    }
+
     private Run export(String text, String output, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Object[] command = {

@@ -137,7 +137,7 @@ class GraphExportTest {
 
     private static String export(Model model, int threads, long states, BigInteger edges) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        new GraphExport(model, Set.of(), threads, new MemoryPool(1 << 26), _ -> {})
+        new GraphExport(model, Marks.NONE, threads, new MemoryPool(1 << 26), _ -> {})
                 .write(BigInteger.valueOf(states), edges, GraphExport.Format.AUT, output);
         return output.toString(UTF_8);
     }

@@ -192,7 +192,7 @@ final class MarkingReuseTest {
     private Outcome answer(byte[] bytes, MarkingReuse reuse, boolean spread) {
         Task task = CanonicalTask.decode(bytes);
         PlannedRun run = new PlannedRun(
-                List.of(),
+                LocalExplorer.group(spread ? 3 : 1),
                 _ -> spread
                         ? explorer.start(bytes, ON_THREE_OWNERS, 3)
                         : explorer.start(bytes, CheckOptions.DEFAULT, 1));

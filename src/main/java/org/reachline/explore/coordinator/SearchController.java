@@ -30,10 +30,13 @@ final class SearchController {
     private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A checkpoint holds everything, so large ones are further apart than the user asked. */
-    private static final int SEARCHING_PER_SAVING = 20;
+    private static final int LEAST_SEARCHING_PER_SAVING = 20;
 
-    /** A machine that searches alone loses its work only if the user ends it. */
-    private static final int SEARCHING_ALONE_PER_SAVING = 60;
+    /**
+     * For a group, as long as a fault then costs at most a third of its work. A machine that searches alone loses its work
+     * only if the user ends it.
+     */
+    private static final int MOST_SEARCHING_PER_SAVING = 60;
 
     /** Keeps the order to load them far below the largest message. */
     private static final int FILES_PER_ORDER = 4096;
@@ -258,11 +261,13 @@ final class SearchController {
         boolean alone = session.plan().spares().isEmpty()
                 && balancer.current().owners().stream().allMatch(session::isLocal);
         // One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts.
+        long costNanos = alone ? savingNanos : Math.min(savingNanos, earlierSavingNanos);
+        long longestNanos = MOST_SEARCHING_PER_SAVING * costNanos;
         long interval = Math.max(
                 TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
                 alone
-                        ? SEARCHING_ALONE_PER_SAVING * savingNanos
-                        : SEARCHING_PER_SAVING * Math.min(savingNanos, earlierSavingNanos));
+                        ? longestNanos
+                        : Math.clamp((savedNanos - startNanos) / 2, LEAST_SEARCHING_PER_SAVING * costNanos, longestNanos));
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending() || session.nanoTime() - savedNanos >= interval);
     }

@@ -97,4 +97,4 @@ of what it had found by then took another second.
 
 The second took 10.8 s on four threads, against 5.3 s in memory. It splits a table in two whenever it may not grow, by a
 hash of about six low bits, and never inserts a state again when a table comes back. It was not merged, since it would
-be a second mechanism beside the first. Its gain could be had in the first, if `Shards` could be saved as raw bytes.
+be a second mechanism beside the first. The first has since come to 82 s: see [states on disk](states-on-disk.md).

@@ -8,6 +8,18 @@ import org.reachline.model.Model;
 
 /** Reads models that a test gives as text. */
 public final class Models {
+    /** Is unbounded, with no proof of it: two buffers trade a batch that grows by one each round. */
+    public static final String GROWS_BEHIND_TESTS_FOR_ZERO = """
+            module Batch {
+              place a = 1, b, fill = 1, drain
+              transition move : a[1,inf] -> b when fill
+              transition flip : fill[1,inf] -> drain + b when not a
+              transition back : b[1,inf] -> a when drain
+              transition flop : drain[1,inf] -> fill when not b
+            }
+            configuration C { instance m : Batch }
+            """;
+
     /** Has 8 states and 9 edges, and a deadlock in {@code Slow}. */
     public static final String PUSHER = """
             module Cylinder(travel) {

@@ -49,17 +49,7 @@ class HardModelsTest {
 
     @Test
     void aModelThatGrowsBehindTestsForZeroEndsAndItsBuffersAreNamed() {
-        String text = """
-                module Batch {
-                  place a = 1, b, fill = 1, drain
-                  transition move : a[1,inf] -> b when fill
-                  transition flip : fill[1,inf] -> drain + b when not a
-                  transition back : b[1,inf] -> a when drain
-                  transition flop : drain[1,inf] -> fill when not b
-                }
-                configuration C { instance m : Batch }
-                """;
-        assertThatThrownBy(() -> explore(text, 128 << 20, 200_000))
+        assertThatThrownBy(() -> explore(Models.GROWS_BEHIND_TESTS_FOR_ZERO, 128 << 20, 200_000))
                 .hasMessageContaining("more than 200000 states")
                 .hasMessageContaining("buffers with the most values");
     }

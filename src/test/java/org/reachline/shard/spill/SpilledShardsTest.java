@@ -88,16 +88,7 @@ class SpilledShardsTest {
 
     @Test
     void anEndlessSearchThatKeepsChangingItsSliceIsGivenUp() {
-        StateSpace space = new ClockSetSpace(Task.of(Models.parse("""
-                module Batch {
-                  place a = 1, b, fill = 1, drain
-                  transition move : a[1,inf] -> b when fill
-                  transition flip : fill[1,inf] -> drain + b when not a
-                  transition back : b[1,inf] -> a when drain
-                  transition flop : drain[1,inf] -> fill when not b
-                }
-                configuration C { instance m : Batch }
-                """)));
+        StateSpace space = new ClockSetSpace(Task.of(Models.parse(Models.GROWS_BEHIND_TESTS_FOR_ZERO)));
         freeSwaps = 1;
         assertThatThrownBy(() -> explore(space))
                 .isInstanceOf(NoVerdictException.class)

@@ -10,8 +10,8 @@ import org.reachline.schedule.Demand;
 
 /** Asks the {@link Allocator} how many cores each run is to have, and starts, resizes and suspends attempts to match. */
 final class CoreSharing {
-    /** A change of group stops a search for 0.2 to 0.5 s, and its new owners then compute their memos again. */
-    private static final long MOVE_MILLIS = 1_000;
+    /** A change of group stops a search for 0.2 to 0.5 s. */
+    private static final long MOVE_MILLIS = 400;
 
     private record Change(Run run, Demand demand, int cores) {
         /** Cores are given up before any are taken, and large groups choose their nodes before small ones. */

@@ -267,7 +267,8 @@ final class SearchController {
                 TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
                 alone
                         ? longestNanos
-                        : Math.clamp((savedNanos - startNanos) / 2, LEAST_SEARCHING_PER_SAVING * costNanos, longestNanos));
+                        : Math.clamp(
+                                (savedNanos - startNanos) / 2, LEAST_SEARCHING_PER_SAVING * costNanos, longestNanos));
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending() || session.nanoTime() - savedNanos >= interval);
     }

@@ -79,6 +79,65 @@ Composition now needs its fivefold margin against a group too, and 20 times more
 wins. Obeying such a forecast outright was tried first; a wrong one then cost 105 s for 5. Composition also rests while
 the search looks for paths: the two had shared one core for over a minute.
 
+## History first, and a loser is dropped
+
+Owners came to work in lock step, and the search became 1.5 to 3 times as fast. A composition on an owner's core then slowed a whole
+group, and one that only rested held up to 1 GiB. Most tasks of a night are small edits of a line that was just answered. So:
+
+- The method of the forecast works alone for three times its former time, plus a trial's. This is the obedience that was rejected above. A wrong
+  forecast now costs about 3.5 times the forecast once, and a group uses that up in a fraction of the wall time.
+- A composition that does not lead after its trial ends. It starts again, four times as long, once that is 15% of the search's time.
+  In a group it always has its own core.
+- A search's time is its processor time divided by 1.75 while it is spread. The exponent 0.65 before it was a guess.
+- A large group can outrun a composition that is far cheaper, and history would then never try composition again. So one that had all its states
+  in a fifth of the search's time is recorded as the winner. Moments alone are not enough for that: a large transfer line shows them almost as fast.
+
+History was checked on two full nights, with only the base recorded. All 423 new tasks had a forecast. 408 took it from their own line, and
+the other 15 from a twin of the same family and number of units. The greatest distance to the own line was 0.60, against a limit of 0.8.
+
+Wall seconds of the whole process on four cores, with an empty store. Single runs at a load of 25 to 30. Of the 29 plants, these are all that miss
+the aim, in bold, and the largest:
+
+| Model | Default, 1 thread | Best method | Default, 4 threads | Best method |
+|---|---|---|---|---|
+| `changeover_8` | **8.1** | 4.0 | 6.8 | 5.2 |
+| `bottling_8` | 5.0 | 3.3 | **5.1** | 3.1 |
+| `pallets_7` | 7.4 | 5.4 | **7.3** | 4.8 |
+| `pallets_8` | 12.6 | 13.4 | **14.2** | 9.8 |
+| `supervisor_7` | 4.8 | 3.1 | **6.6** | 3.8 |
+| `agv_8` | 22.5 | 19.5 | 14.7 | 14.5 |
+| `plc_8` | 7.2 | 6.9 | 9.8 | 9.9 |
+| `transfer_8` | 5.4 | 3.7 | 4.4 | 3.6 |
+| `rotary_8` | 1.6 | 2.1 | 1.8 | 2.1 |
+| `safety_8` | 2.3 | 1.6 | 1.9 | 1.6 |
+
+`changeover_8` has all its states after 1.3 s, and then needs 4 s for 34 paths. On four threads the compiler has no core left, and the young
+collections take 0.6 to 1.1 s longer after a composition. The ten smallest plants were not run on four threads.
+
+| Tried | Result |
+|---|---|
+| A head start of 0.9 s that includes building the components | `rotary_7` and `rotary_8` show no state for 0.7 s, and were paused just before their end: 5.6 and 5.3 s against 2.4 and 3.5 |
+| Dropping a composition after 1 s if it is slower than a typical search | No clear gain, and it drops the winner where both methods are slow |
+| The serial collector for the default too | Between 0.75 and 1.45 times the time, by model |
+
+## What composition costs on a night's lines
+
+Seconds of the composing thread, in a new JVM and on its second run:
+
+| Line | Components | States | Edges | Paths | All |
+|---|---|---|---|---|---|
+| A rotary table of 3.5e9 states | 0.8; 0.2 | 0.3; 0.1 | 0.2; 0.2 | 0.1; 0.1 | 1.5; 0.6 |
+| A safety cell of 1e8 states in its first mode | 0.4; 0.1 | 1.2; 1.1 | 0.3; 0.2 | 0.8; 0.6 | 2.7; 2.0 |
+| `changeover_8` | 1.3 with its states; 0.7 | | 0.6; 0.5 | 4.5; 3.8 | 6.4; 5.0 |
+
+On one core the compiler adds as much again, so a warm node gains more than any of the following, none of which was kept.
+
+| Tried | Result |
+|---|---|
+| `witness.Tracer` for the far goals | `changeover_8` 1.4 s against 4.3, but the safety cell 4.8 against 0.5 and a rotary table 0.8 against 0.1. Paths were up to twice as long. |
+| Each guided search notes every open goal | No gain, and longer paths |
+| A smaller cache of results, or a small one for unions alone | Look-ups are a third of the time, but what was saved in misses went into work done again |
+
 ## A guard that paid
 
 A composition's witnesses are replayed before its outcome is stored, and a failure hands the task to exploration. An

@@ -10,17 +10,20 @@ import java.util.Optional;
  * trial; a composition that was dropped gets a longer one if the search lasts. The constants are measured in {@code
  * journal/choosing-a-method.md}.
  *
- * @param typicalStatesPerMilli the speed that the search is credited with until it has shown its own
+ * @param timed whether the task has clocks, so that a search handles many states at a time
  * @param startMillis the search's time at which the trial begins
  * @param headStartMillis for how long composition leads whatever it finds
- * @param trialMillis for how long composition is kept whatever it finds
+ * @param trialMillis for how long composition is kept though it does not lead
  */
-record MethodPolicy(double typicalStatesPerMilli, long startMillis, long headStartMillis, long trialMillis) {
+record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis) {
     /** Within this, composition answers most small tasks. */
     private static final long QUICK_MILLIS = 600;
 
     /** Within this, it shows how fast it is on large ones. */
-    private static final long FIRST_TRIAL_MILLIS = 2_500;
+    private static final long TIMED_TRIAL_MILLIS = 2_500;
+
+    /** A plain net takes longer, since several orders of its places are tried. */
+    private static final long UNTIMED_TRIAL_MILLIS = 5_000;
 
     private static final int TRIAL_GROWTH = 4;
 
@@ -57,24 +60,23 @@ record MethodPolicy(double typicalStatesPerMilli, long startMillis, long headSta
     private static final double TIMED_STATES_PER_MILLI = 20_000;
     private static final double UNTIMED_STATES_PER_MILLI = 2_000;
 
-    /** {@code timed} tells whether the task has clocks, so that a search handles many states at a time. */
     static MethodPolicy first(boolean timed, Optional<Forecast> forecast) {
-        double typical = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
+        long trialMillis = timed ? TIMED_TRIAL_MILLIS : UNTIMED_TRIAL_MILLIS;
         if (forecast.isEmpty()) {
-            return new MethodPolicy(typical, 0, QUICK_MILLIS, FIRST_TRIAL_MILLIS);
+            return new MethodPolicy(timed, 0, QUICK_MILLIS, trialMillis);
         }
         Forecast past = forecast.orElseThrow();
-        long toleratedMillis = FORECAST_TOLERANCE * past.cpuMillis() + FIRST_TRIAL_MILLIS;
+        long toleratedMillis = FORECAST_TOLERANCE * past.cpuMillis() + trialMillis;
         return past.composed()
-                ? new MethodPolicy(typical, 0, toleratedMillis, toleratedMillis)
-                : new MethodPolicy(typical, toleratedMillis, 0, FIRST_TRIAL_MILLIS);
+                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis)
+                : new MethodPolicy(timed, toleratedMillis, 0, trialMillis);
     }
 
     /** Returns the policy for the trial after one that was dropped at this standing. */
     MethodPolicy next(Standing standing) {
         long longerMillis = TRIAL_GROWTH * standing.composedMillis();
         long dueMillis = Math.max(TRIAL_GROWTH * standing.searchedMillis(), (long) (longerMillis / COMPOSITION_SHARE));
-        return new MethodPolicy(typicalStatesPerMilli, dueMillis, 0, longerMillis);
+        return new MethodPolicy(timed, dueMillis, 0, longerMillis);
     }
 
     /** Whether composition promises to answer before a search on one core. One that soon has all states soon ends. */
@@ -116,6 +118,7 @@ record MethodPolicy(double typicalStatesPerMilli, long startMillis, long headSta
 
     /** Whether a search on one core needs over {@code factor} times composition's time for the states that it knows of. */
     private boolean isFaster(Standing standing, double factor) {
+        double typicalStatesPerMilli = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
         double priorMillis = PRIOR_MILLIS * Math.exp(-standing.searchedMillis() / PRIOR_FADING_MILLIS);
         double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * priorMillis + 1)
                 / (standing.searchedMillis() + priorMillis);

@@ -19,8 +19,8 @@ public final class JavaHeap implements Heap {
     /** The launcher lets the young part grow to this fraction. */
     private static final int YOUNG_FRACTION = 16;
 
-    /** A collection takes about as long however little it frees, so tidying waits until this fraction is garbage. */
-    private static final int GARBAGE_FRACTION = 4;
+    /** A collection takes about as long however little it frees, so a task starts with up to this share of garbage. */
+    private static final double GARBAGE_SHARE = 0.25;
 
     /** What the heap held after its last collection here, once it has been grown. There is one heap in a process. */
     private static long tidiedBytes = Long.MAX_VALUE;
@@ -58,11 +58,15 @@ public final class JavaHeap implements Heap {
         }
     }
 
-    /** A heap that was not {@link #grow grown} has no room to keep free, and is left to its collector. */
     @Override
     public void tidy() {
+        tidy(GARBAGE_SHARE);
+    }
+
+    /** Collects if some share of it has filled since it last did. One that was never {@link #grow grown} is left alone. */
+    public void tidy(double share) {
         synchronized (JavaHeap.class) {
-            if (usedBytes() - tidiedBytes > takenBytes() / GARBAGE_FRACTION) {
+            if (usedBytes() - tidiedBytes > share * takenBytes()) {
                 collect();
             }
         }

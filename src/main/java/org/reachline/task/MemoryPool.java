@@ -16,6 +16,9 @@ public final class MemoryPool {
     /** The spare heap and the young part. */
     private static final long OVERHEAD_BYTES = 384 << 20;
 
+    /** A pool that has this share of the heap's room is bounded by the heap, which would soon grow again if it shrank. */
+    private static final double SNUG_SHARE = 0.9;
+
     private final long limitBytes;
     private final Heap heap;
     private final long heapLimitBytes;
@@ -55,7 +58,8 @@ public final class MemoryPool {
         requireWithin(heapLimitBytes, usedBytes - offHeapBytes + bytes, "the Java heap has room for only %d MiB");
         if (offHeapBytes > 0) {
             makeRoomInProcess(bytes);
-        } else if (releasedSinceShrinkingBytes > Math.max(SPARE_HEAP_BYTES, limitBytes / 2)
+        } else if (limitBytes < SNUG_SHARE * heapLimitBytes
+                && releasedSinceShrinkingBytes > Math.max(SPARE_HEAP_BYTES, limitBytes / 2)
                 && heap.takenBytes() - OVERHEAD_BYTES > limitBytes) {
             // A heap with far more room than the pool would rather grow than collect the tables that were dropped.
             shrinkHeap();

@@ -15,7 +15,7 @@ import org.reachline.task.CheckOptions.Method;
  * starts again when one is, so many models of all kinds serve better than one large one.
  *
  * <p>A group keeps its owners only on a wide search, and tables grow and are collected only in a long one. So some lines
- * are too large to finish. The allowances add up to 40 s.
+ * are too large to finish. The allowances add up to 38 s.
  */
 final class Exercises {
     /** The fewest nodes whose batches take more than one hop. */
@@ -32,11 +32,11 @@ final class Exercises {
                 // The first two load most classes.
                 exercise(line(Family.FIFO, 1e6, 1), explored(2), 6),
                 exercise(Exercises::night, CheckOptions.DEFAULT, 8),
-                exercise(line(Family.PLC, 1e8, 1), explored(2), 7),
+                exercise(line(Family.PLC, 1e8, 1), explored(2), 6),
                 exercise(line(Family.TRANSFER, 3e6, 1), explored(RELAYING_NODES), 3),
                 exercise(line(Family.PALLETS, 1e7, 1), explored(2), 3),
                 exercise(line(Family.ROTARY, 1e8, 1), composed(), 2),
-                exercise(line(Family.PRESS, 1e7, 1), explored(1), 3),
+                exercise(line(Family.PRESS, 1e7, 1), explored(1), 2),
                 exercise(line(Family.SAFETY, 1e8, 2), composed(), 2),
                 exercise(line(Family.AGV, 1e7, 2), explored(1), 2),
                 exercise(line(Family.ROTARY, 1e6, 2), explored(2), 2),

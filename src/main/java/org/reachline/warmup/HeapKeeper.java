@@ -16,6 +16,9 @@ final class HeapKeeper {
     /** The machine may have other users after all. */
     private static final long LEAST_AVAILABLE_BYTES = 768 << 20;
 
+    /** A collection costs an idle node nothing, but this is more than the young part holds. */
+    private static final double IDLE_GARBAGE_SHARE = 0.1;
+
     private final JavaHeap heap = new JavaHeap();
     private final long wantedBytes;
     private boolean grown;
@@ -30,8 +33,8 @@ final class HeapKeeper {
         if ((!grown || heap.takenBytes() < wantedBytes / 2) && heap.canBeGrown() && mayGrow.getAsBoolean()) {
             heap.grow(wantedBytes, mayGrow);
             grown = idle.getAsBoolean();
-        } else {
-            heap.tidy();
+        } else if (idle.getAsBoolean()) {
+            heap.tidy(IDLE_GARBAGE_SHARE);
         }
     }
 }

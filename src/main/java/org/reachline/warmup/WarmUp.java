@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Does the {@link Exercises}, each on a {@link PracticeGroup}, on a thread of its own, while the node has nothing else to do.
- * Before them, and ever after, it has a {@link HeapKeeper} prepare the heap. Thread-safe.
+ * Does the {@link Exercises}, each on a {@link PracticeGroup}, while the node has nothing else to do. It has a thread of
+ * its own. Before them, and ever after, it has a {@link HeapKeeper} prepare the heap. Thread-safe.
  *
  * <p>When real work arrives, the exercise under way is given up and the group is closed. The next exercise waits for a
  * lull. No answer depends on the warm-up: it shares only compiled code with the node, and a failure merely ends it.
@@ -73,7 +73,6 @@ public final class WarmUp implements AutoCloseable {
             keeper.keep(undisturbed);
             LOG.info("Warmed up on {} models in {}", practise(), watch);
             while (true) {
-                awaitLull();
                 keeper.keep(undisturbed);
                 Thread.sleep(lull);
             }

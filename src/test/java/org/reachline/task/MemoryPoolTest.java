@@ -14,6 +14,7 @@ class MemoryPoolTest {
     private static final class FakeHeap implements Heap {
         long liveBytes = 100 * MIB;
         long garbageBytes;
+        int tidyings;
 
         @Override
         public long largestBytes() {
@@ -28,6 +29,11 @@ class MemoryPoolTest {
         @Override
         public void shrink() {
             garbageBytes = 0;
+        }
+
+        @Override
+        public void tidy() {
+            tidyings++;
         }
     }
 
@@ -67,6 +73,29 @@ class MemoryPoolTest {
             heap.garbageBytes += 50 * MIB;
             assertThat(heap.takenBytes()).isLessThan(700 * MIB);
         }
+    }
+
+    @Test
+    void aPoolThatFillsItsHeapNeverShrinksItForDroppedTables() {
+        MemoryPool snug = new MemoryPool(2300 * MIB, heap);
+        heap.garbageBytes = 2900 * MIB;
+        for (int table = 0; table < 10; table++) {
+            snug.reserve(1000 * MIB);
+            snug.release(1000 * MIB);
+        }
+        assertThat(heap.garbageBytes).isPositive();
+    }
+
+    @Test
+    void theHeapIsTidiedOnlyWhileNoEngineHoldsAnything() {
+        pool.reserve(MIB);
+        pool.reserve(MIB);
+        pool.release(MIB);
+        pool.reserve(MIB);
+        assertThat(heap.tidyings).isEqualTo(1);
+        pool.release(2 * MIB);
+        pool.reserve(MIB);
+        assertThat(heap.tidyings).isEqualTo(2);
     }
 
     @Test

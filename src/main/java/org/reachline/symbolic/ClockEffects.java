@@ -38,7 +38,6 @@ final class ClockEffects {
     private final Layouts layouts;
     private final MarkingCodec codec;
     private final Effects effects;
-    private final MemoryAccount memory;
     private final Instances<Timing> timings;
     private final Instances<Action> actions;
 
@@ -61,7 +60,6 @@ final class ClockEffects {
         this.layouts = layouts;
         this.codec = codec;
         this.effects = effects;
-        this.memory = memory;
         numbers = new KeyTable(KEY_WORDS, 1, memory);
         timings = new Instances<>(memory);
         actions = new Instances<>(memory);
@@ -256,7 +254,7 @@ final class ClockEffects {
     private void beginAction(Timing timing, Effect.Kind kind, int windows) {
         actions.beginKey();
         actions.write(timing.id);
-        actions.write(kind.ordinal());
+        actions.write(kind.code());
         actions.write(windows);
     }
 
@@ -297,7 +295,7 @@ final class ClockEffects {
 
     private Action newAction(Timing timing) {
         List<Timing.Window> guard = windowsAt(actions, 2);
-        Effect.Kind kind = Effect.Kind.values()[actions.keyWord(1)];
+        Effect.Kind kind = Effect.Kind.of(actions.keyWord(1));
         int start = 3 + WINDOW_WORDS * guard.size();
         List<Clock> clocks = kind == Effect.Kind.STEP ? editedClocks(timing.layout, start) : listedClocks(start);
         long[] stops = new long[clocks.size()];

@@ -63,7 +63,7 @@ final class DecisionTrees {
     /** Returns which of a node's branches to take. */
     static int answer(long field, long comparison, int word) {
         int value = word >>> (int) field & (int) (field >>> Integer.SIZE);
-        return value + (int) (comparison >>> Integer.SIZE) >>> (int) comparison;
+        return (value + (int) (comparison >>> Integer.SIZE)) >>> (int) comparison;
     }
 
     long bytes() {

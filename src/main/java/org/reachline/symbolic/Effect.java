@@ -9,12 +9,21 @@ import org.reachline.clocks.Interval;
  * @param resets for a step, the timed places that it takes from or puts into, in the order of their clocks
  */
 record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
+    @SuppressWarnings("EnumOrdinal") // A code stands only in keys that never leave the process.
     enum Kind {
         STEP,
         SWITCH,
 
         /** Only asks whether any moment lies in the guard. */
-        TEST
+        TEST;
+
+        int code() {
+            return ordinal();
+        }
+
+        static Kind of(int code) {
+            return values()[code];
+        }
     }
 
     record Window(int place, Interval interval) {}

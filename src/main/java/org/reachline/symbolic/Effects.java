@@ -55,7 +55,7 @@ final class Effects {
 
     private int intern(Effect.Kind kind, int switchIndex, ClockGuard guard, List<Effect.Reset> resets) {
         effects.beginKey();
-        effects.write(kind.ordinal());
+        effects.write(kind.code());
         effects.write(switchIndex);
         effects.write(guard.size());
         for (int index = 0; index < guard.size(); index++) {

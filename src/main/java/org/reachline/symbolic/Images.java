@@ -17,7 +17,7 @@ final class Images {
     private static final int STUCK = NUMBER;
     private static final int STARTS = 2 | NUMBER;
 
-    private static final long MOST_EDGES_BESIDE_IMAGE = (1 << ShapeMemo.ANSWER_BITS - ShapeMemo.SET_BITS) - 1;
+    private static final long MOST_EDGES_BESIDE_IMAGE = (1 << (ShapeMemo.ANSWER_BITS - ShapeMemo.SET_BITS)) - 1;
 
     private final LabelledSets labelled;
     private final ClockSets sets;
@@ -226,7 +226,7 @@ final class Images {
     }
 
     private static int topicOf(int effect) {
-        return effect + 1 << 1;
+        return (effect + 1) << 1;
     }
 
     private static boolean isIdentity(Shape shape, int effect) {

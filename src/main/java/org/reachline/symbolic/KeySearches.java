@@ -57,6 +57,7 @@ public final class KeySearches {
     }
 
     /** Does as {@link KeyTable#find}. */
+    @SuppressWarnings("ReferenceEquality") // A table that has grown has another array.
     public int find(int index, KeyTable table, int[] keys, int at) {
         if (cells[index] != table.cells) {
             set(index, table, keys[at], hashes[index]);

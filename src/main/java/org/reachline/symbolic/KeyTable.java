@@ -44,7 +44,7 @@ public final class KeyTable {
 
     /** Returns the slot at which the search for a key with this {@link Words#hash hash} begins. */
     int home(long hash) {
-        return (int) ((hash * seed >>> Integer.SIZE) * slots >>> Integer.SIZE) * (words + 1);
+        return (int) ((((hash * seed) >>> Integer.SIZE) * slots) >>> Integer.SIZE) * (words + 1);
     }
 
     /** Returns the slot of the key whose words begin at {@code at}, or the free one where it belongs. */
@@ -58,7 +58,7 @@ public final class KeyTable {
         int second = keys[at + 1];
         int slot = start;
         while (table[slot + words] != 0
-                && ((table[slot] ^ first | table[slot + 1] ^ second) != 0
+                && (((table[slot] ^ first) | (table[slot + 1] ^ second)) != 0
                         || !Words.restEquals(table, slot, keys, at, words))) {
             slot += words + 1;
             slot = slot == table.length ? 0 : slot;

@@ -95,6 +95,6 @@ final class PairMemo {
     private int bucketOf(long key) {
         long hash = key * 0x9E3779B97F4A7C15L;
         hash = (hash ^ hash >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L;
-        return (int) ((hash >>> Integer.SIZE) * cells.length >>> Integer.SIZE) & -BUCKET_CELLS;
+        return (int) (((hash >>> Integer.SIZE) * cells.length) >>> Integer.SIZE) & -BUCKET_CELLS;
     }
 }

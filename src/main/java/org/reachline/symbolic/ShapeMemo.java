@@ -116,7 +116,7 @@ final class ShapeMemo implements ClockSets.Roots {
     /** Returns the row that has a topic, or the free one where it belongs. */
     private int rowOf(int record, int topic) {
         int mask = (int) cells[record + HEADER];
-        int row = topic * 0x9E3779B9 >>> 12;
+        int row = (topic * 0x9E3779B9) >>> 12;
         for (int own; (own = topicIn(cells[record + ROWS + (row & mask)])) != topic && own != 0; ) {
             row++;
         }
@@ -125,7 +125,7 @@ final class ShapeMemo implements ClockSets.Roots {
 
     /** Adds an answer to the {@link #findRecord latest record}, if there is room. */
     void put(int latest, int set, int shape, int topic, long answer) {
-        if (topic >>> Long.SIZE - ANSWER_BITS != 0 || answer > ANSWER_MASK) {
+        if (topic >>> (Long.SIZE - ANSWER_BITS) != 0 || answer > ANSWER_MASK) {
             return;
         }
         int record = latest;
@@ -284,6 +284,6 @@ final class ShapeMemo implements ClockSets.Roots {
 
     private static int hash(long key) {
         long hash = key * 0x9E3779B97F4A7C15L;
-        return (int) ((hash ^ hash >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L >>> Integer.SIZE);
+        return (int) (((hash ^ hash >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE);
     }
 }

@@ -143,7 +143,7 @@ final class Shapes {
     private void normalise(int[] column, int word, int count) {
         int instantBits = instantMask[word] | INSTANT;
         for (int position = 0; position < count; position++) {
-            int bits = column[position] | flags[position] & FLAGS;
+            int bits = column[position] | (flags[position] & FLAGS);
             keys[position * instantMask.length + word] = bits & (instantBits | (bits & INSTANT) - 1);
         }
     }

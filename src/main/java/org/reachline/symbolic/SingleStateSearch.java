@@ -91,7 +91,7 @@ public final class SingleStateSearch implements AutoCloseable {
 
     /** Returns the least work of an edge in a net with so many places. */
     public static long workPerEdge(int places) {
-        return WORK_PER_EDGE + places / PLACES_PER_WORK;
+        return (long) WORK_PER_EDGE + places / PLACES_PER_WORK;
     }
 
     public long work() {

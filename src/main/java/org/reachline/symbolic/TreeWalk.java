@@ -57,7 +57,7 @@ final class TreeWalk {
     }
 
     static long entryOf(int index, int position) {
-        return (long) index << Integer.SIZE + FLAG_BITS | position;
+        return (long) index << (Integer.SIZE + FLAG_BITS) | position;
     }
 
     /** Turns to the sources whose indexes are the first of {@code members}. */

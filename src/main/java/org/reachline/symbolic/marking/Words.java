@@ -30,7 +30,7 @@ public final class Words {
 
     /** Returns 0 just if no bit is set in both. */
     static int commonBits(int[] one, int oneAt, int[] other, int otherAt, int length) {
-        int common = one[oneAt] & other[otherAt] | one[oneAt + 1] & other[otherAt + 1];
+        int common = (one[oneAt] & other[otherAt]) | (one[oneAt + 1] & other[otherAt + 1]);
         for (int word = FEWEST; word < length; word++) {
             common |= one[oneAt + word] & other[otherAt + word];
         }

@@ -102,6 +102,8 @@ Not tried: tables off the heap, which would spare the 5% of Java's collector and
 | A dairy with two recipes | 9.6 | 12.5 |
 | A shuttle store with concurrent firing | 12.1 | 13.8 |
 
+A second run on two cores each gave 55 and 16 s for `rotary_8`, 52 and 31 for `agv_8`, 28 and 19 for `pallets_8`, and 5.1 and 6.5 for `supervisor_7`.
+
 So the design pays where markings are many and share their sets. The four new plants gain nothing in geometric mean: in three of them
 most of the search goes into diagrams that no memo has. And on one core the compiler takes 3 to 7 s
 of every check, spread over hundreds of methods, which is a third of `pallets_8`. Three counters of 200 tokens beside one timer, 8.1e6 markings

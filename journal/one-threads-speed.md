@@ -81,6 +81,8 @@ so there they are made singly.
 
 ## Not tried
 
+[Large sets](large-sets.md) has what came next.
+
 - Nodes without their size word.
 - One pass over a set's moments that finds all the guards it meets. Six moves in ten of the transfer line have no successor.
 - Keeping the moves of a marking under concurrent firing for the count, which is a quarter of `rotary_8`'s time.

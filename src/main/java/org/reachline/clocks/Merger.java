@@ -256,7 +256,7 @@ final class Merger {
             long end = end(rightEntry) + (lead & lead >> 63);
             fresh = append(entries, fresh, end, newOf(added));
             union = append(entries, union, end, unionOf(added));
-            left += (int) (lead - 1 >>> 63);
+            left += (int) ((lead - 1) >>> 63);
             right += (int) (~lead >>> 63);
         } while (right < rightLimit);
         if (fresh == newBase) {
@@ -318,7 +318,7 @@ final class Merger {
         for (int index = base, previous = -1; index <= oldLast; index++) {
             int child = child(entries[index]);
             int isRequest = child >> 31;
-            child = child & ~isRequest | (int) (requests[~child & isRequest] >>> shift) & isRequest;
+            child = (child & ~isRequest) | ((int) (requests[~child & isRequest] >>> shift) & isRequest);
             last += Sets.differ(child, previous);
             entries[last] = entry(end(entries[index]), child);
             previous = child;

@@ -14,7 +14,7 @@ import org.reachline.task.MemoryAccount;
  * The immutable nodes of many sets, in pages. One thread uses it at a time.
  *
  * <p>Most nodes die at once, so operations make <i>young</i> nodes, which are shared only as far as a small table
- * remembers them. So equal references mean equal sets, but not the reverse. {@link UniqueNodes} copies those that are to
+ * remembers them. So equal references mean equal sets, but not the reverse. {@link Merger} copies those that are to
  * last among the <i>old</i> nodes, which are unique, refer to no young ones and lie above their children.
  *
  * <p>A node is a header (its number of entries, and for a young node its old copy or 0), its number of members (0 until
@@ -175,10 +175,11 @@ final class NodeStore {
         return size;
     }
 
+    /** Reads the first two cache lines of each set's top node. See {@link Prefetch}. */
     void prefetch(int[] sets, int count) {
         int read = 0;
         for (int index = 0; index < count; index++) {
-            int address = sets[index] & sets[index] - LEAF >> 31;
+            int address = sets[index] & ((sets[index] - LEAF) >> 31);
             long[] words = page(address);
             read += (int) words[offset(address)] + (int) words[Math.min(offset(address) + 7, words.length - 1)];
         }

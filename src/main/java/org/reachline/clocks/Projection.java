@@ -56,6 +56,6 @@ public final class Projection {
         int least = Math.max(Sets.low(leaf), leafLow);
         int most = Math.min(Sets.high(leaf), leafHigh);
         int image = kind == Kind.DROP ? Sets.UNIT : Sets.leaf(Math.min(least, leafCap), Math.min(most, leafCap));
-        return image & ~(most - least >> 31);
+        return image & ~((most - least) >> 31);
     }
 }

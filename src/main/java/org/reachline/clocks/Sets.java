@@ -77,12 +77,12 @@ public final class Sets {
 
     /** Returns the union of two leaves and the part that is new, or a negative number if one of those is no interval. */
     static long addLeaf(int known, int offered) {
-        int below = low(offered) - low(known) >> 31;
-        int above = high(known) - high(offered) >> 31;
+        int below = (low(offered) - low(known)) >> 31;
+        int above = (high(known) - high(offered)) >> 31;
         int apart = high(known) + 1 - low(offered) | high(offered) + 1 - low(known);
-        int fresh = leaf(low(offered), low(known) - 1) & below | leaf(high(known) + 1, high(offered)) & above;
+        int fresh = (leaf(low(offered), low(known) - 1) & below) | (leaf(high(known) + 1, high(offered)) & above);
         int union = leaf(Math.min(low(known), low(offered)), Math.max(high(known), high(offered)));
-        return ClockSets.pair(union, fresh) | (below & above | apart) >> 31;
+        return ClockSets.pair(union, fresh) | (((below & above) | apart) >> 31);
     }
 
     static long entry(long end, int child) {

@@ -159,7 +159,7 @@ final class TimeElapse {
         int low = Sets.low(leaf);
         int high = (int) Math.min(Sets.high(leaf), rule.firstDue - 1);
         int stop = (int) rule.stop;
-        return Sets.leaf(Math.min(low + wait, stop), Math.min(high + wait, stop)) & ~(high - low >> 31);
+        return Sets.leaf(Math.min(low + wait, stop), Math.min(high + wait, stop)) & ~((high - low) >> 31);
     }
 
     private int shiftCached(int set, WaitRule rule, long wait) {
@@ -195,7 +195,7 @@ final class TimeElapse {
                 stopped = unions.union(stopped, later);
                 last = end(entries[last]) < rule.stop ? append(entries, last, rule.stop, later) : last;
             }
-            index += (int) (lead - 1 >>> 63);
+            index += (int) ((lead - 1) >>> 63);
             span += (int) (~lead >>> 63);
         } while (index < limit);
         stack.top = base;

@@ -75,7 +75,7 @@ final class Unions {
             differsFromOther |= child ^ child(rightEntry);
             long lead = end(leftEntry) - end(rightEntry);
             last = append(entries, last, end(rightEntry) + (lead & lead >> 63), child);
-            left += (int) (lead - 1 >>> 63);
+            left += (int) ((lead - 1) >>> 63);
             right += (int) (~lead >>> 63);
         } while ((left - leftLimit & right - rightLimit) < 0);
         stack.top = base;

@@ -216,6 +216,6 @@ public final class MarkingCodec {
     }
 
     private static int leastBits(int generosity) {
-        return generosity == 0 ? FEWEST_BITS : (Byte.SIZE << generosity - 1) - 1;
+        return generosity == 0 ? FEWEST_BITS : (Byte.SIZE << (generosity - 1)) - 1;
     }
 }

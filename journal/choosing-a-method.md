@@ -138,6 +138,13 @@ On one core the compiler adds as much again, so a warm node gains more than any 
 | Each guided search notes every open goal | No gain, and longer paths |
 | A smaller cache of results, or a small one for unions alone | Look-ups are a third of the time, but what was saved in misses went into work done again |
 
+## Late trials on a cluster
+
+In a night on 400 machines, some edits made a transfer line several times larger. Their searches overran the forecast, and the trial that
+followed found states 50 times as fast, so groups of 30 to 90 nodes were paused and shrunk. Composition then took 40 to 80 s for its last states, or
+never got there, and the searches had to grow again. A late trial therefore stops no group. In the same night, two revisions waited 30 s for a
+composition that had been forecast, and were then searched. That wait is now 10 s.
+
 ## A guard that paid
 
 A composition's witnesses are replayed before its outcome is stored, and a failure hands the task to exploration. An

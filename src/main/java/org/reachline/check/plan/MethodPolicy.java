@@ -31,7 +31,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     private static final int FORECAST_TOLERANCE = 3;
 
     /** No forecast keeps other cores from searching for longer. */
-    private static final long MOST_MILLIS_ALONE = 30_000;
+    private static final long MOST_MILLIS_ALONE = 10_000;
 
     /** Composition must be this much faster to lead: it also counts moments of waiting, and has edges and paths to do. */
     private static final double LEAD = 5;
@@ -86,9 +86,12 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
                 : standing.composedMillis() < headStartMillis || isFaster(standing, LEAD);
     }
 
-    /** Whether it promises to answer before a search on many cores too, so that the task has no use for them. */
+    /**
+     * Whether it promises to answer before a search on many cores too, so that the task has no use for them. A search that
+     * had begun before the trial is not given up on a promise: its group would have to shrink, and mostly to grow again.
+     */
     boolean compositionLeadsGroups(Standing standing) {
-        return standing.composedMillis() < millisAlone() || isFaster(standing, LEAD_OVER_GROUPS);
+        return standing.composedMillis() < millisAlone() || (startMillis == 0 && isFaster(standing, LEAD_OVER_GROUPS));
     }
 
     boolean compositionLeadsRetry(Standing standing) {

@@ -79,11 +79,21 @@ final class MethodPolicyTest {
     @Test
     void noForecastKeepsAGroupIdleForLong() {
         MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(true, 275_000, 1)));
-        Standing standing = new Standing(31_000, 0, false, 0, 0);
+        Standing standing = new Standing(11_000, 0, false, 0, 0);
 
         assertThat(policy.compositionLeadsGroups(standing)).isFalse();
         assertThat(policy.maySearch(standing, 400)).isTrue();
         assertThat(policy.mayCompose(standing, 400)).isTrue();
+    }
+
+    @Test
+    void aGroupThatIsUnderWayIsNotStoppedForALateTrial() {
+        MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(false, 100_000, 40)));
+        Standing farAhead = new Standing(2_000, 10_000_000_000L, false, 400_000, 1_000_000_000);
+
+        assertThat(policy.compositionLeadsGroups(farAhead)).isFalse();
+        assertThat(policy.maySearch(farAhead, 40)).isTrue();
+        assertThat(policy.mayCompose(farAhead, 40)).isTrue();
     }
 
     @Test

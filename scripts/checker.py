@@ -1,4 +1,5 @@
 """Runs `reachline check` for the scripts beside this file, and compares its results with expected ones."""
+
 import json
 import subprocess
 from pathlib import Path

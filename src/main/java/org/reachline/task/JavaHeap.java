@@ -81,6 +81,7 @@ public final class JavaHeap implements Heap {
      * Takes about so many bytes from the machine, writes to all their pages, and keeps them until it is told to shrink.
      * Stops early unless {@code goOn} holds. One thread calls it at a time.
      */
+    @SuppressWarnings("ModifiedButNotUsed") // The filler is there to take room.
     public void grow(long bytes, BooleanSupplier goOn) {
         String leastFree;
         synchronized (JavaHeap.class) {

@@ -90,7 +90,7 @@ final class Frontier {
 
     /** Returns the work of a recent round. Those that several owners would not have waited for count as none. */
     long usualRoundWork() {
-        return (long) usualRoundWork * (Admission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1);
+        return (long) (usualRoundWork * (Admission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1));
     }
 
     RoundWork roundWork() {

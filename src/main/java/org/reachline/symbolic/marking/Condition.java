@@ -91,8 +91,8 @@ public sealed interface Condition {
             long below = 0;
             long above = 0;
             for (int index = 0; index < block.size; index++) {
-                below |= block.sums[index] >>> Long.SIZE - 1 << index;
-                above |= -block.sums[index] >>> Long.SIZE - 1 << index;
+                below |= (block.sums[index] >>> (Long.SIZE - 1)) << index;
+                above |= (-block.sums[index] >>> (Long.SIZE - 1)) << index;
             }
             return (relation.holds(-1, 0) ? below : 0)
                     | (relation.holds(1, 0) ? above : 0)

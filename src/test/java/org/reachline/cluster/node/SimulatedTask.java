@@ -67,8 +67,8 @@ record SimulatedTask(
     /** Returns how many cores its search can use at some count. It widens at first, and narrows at the end. */
     int widthAt(long found) {
         double ramp = Math.clamp(states / 50.0, STATES_TO_WIDEN / 100, STATES_TO_WIDEN);
-        double part = Math.min(1, Math.min(found, 4.0 * (states - found)) / ramp);
-        return (int) Math.clamp(usefulCores * Math.sqrt(part), 1, 1 + found / STATES_PER_USEFUL_CORE);
+        double part = Math.min(1, Math.min((double) found, 4.0 * (states - found)) / ramp);
+        return (int) Math.clamp(usefulCores * Math.sqrt(part), 1, (double) (1 + found / STATES_PER_USEFUL_CORE));
     }
 
     /** Returns how many times the work of one core a group does, since its members send and repeat some of it. */

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
+import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
 
@@ -33,11 +35,24 @@ public final class StatusReport {
                         backlog.queuedTasks(),
                         Words.count(status.progress().states(), "state"),
                         Words.number(status.progress().frontier())));
+        OwnerTime time = status.progress().time();
+        if (time.totalMillis() > 0) {
+            lines.add("Time:  " + shares(time));
+        }
         if (!jobs.isEmpty()) {
             lines.add("");
             lines.addAll(jobs(jobs));
         }
         return String.join("\n", lines);
+    }
+
+    private static String shares(OwnerTime time) {
+        LongUnaryOperator percent = millis -> Math.round(100.0 * millis / time.totalMillis());
+        return "%s%% searching, %s%% batches, %s%% waiting"
+                .formatted(
+                        percent.applyAsLong(time.searchingMillis()),
+                        percent.applyAsLong(time.batchMillis()),
+                        percent.applyAsLong(time.waitingMillis()));
     }
 
     private static List<String> nodes(ClusterStatus status) {

@@ -70,7 +70,8 @@ public final class RunHistory {
                 progress.phase(),
                 Math.max(known.cpuMillis(), progress.cpuMillis()),
                 usefulCores,
-                behind ? Math.max(known.memoryBytes(), progress.memoryBytes()) : progress.memoryBytes());
+                behind ? Math.max(known.memoryBytes(), progress.memoryBytes()) : progress.memoryBytes(),
+                progress.time());
     }
 
     public Progress progress() {

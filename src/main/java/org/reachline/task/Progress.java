@@ -2,6 +2,7 @@ package org.reachline.task;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * How far a run has come, and what it could use.
@@ -10,9 +11,20 @@ import java.util.Locale;
  * @param cpuMillis the processor time of useful work so far, over all attempts and members
  * @param usefulCores how many cores it could use now; 1 while it composes or traces, or on a narrow graph
  * @param memoryBytes what all members hold together
+ * @param time how the owners of its states have spent the present attempt
  */
-public record Progress(long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes) {
+public record Progress(
+        long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes, OwnerTime time) {
     public static final Progress NONE = new Progress(0, 0, Phase.PREPARING, 0, 1, 0);
+
+    public Progress {
+        // A cluster of an earlier release does not report it.
+        time = Objects.requireNonNullElse(time, OwnerTime.NONE);
+    }
+
+    public Progress(long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes) {
+        this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, OwnerTime.NONE);
+    }
 
     /** What a run is doing. */
     public enum Phase {
@@ -35,7 +47,7 @@ public record Progress(long states, long frontier, Phase phase, long cpuMillis, 
     }
 
     public Progress withMemoryBytes(long bytes) {
-        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes);
+        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time);
     }
 
     /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
@@ -46,6 +58,7 @@ public record Progress(long states, long frontier, Phase phase, long cpuMillis, 
                 other.cpuMillis > cpuMillis ? other.phase : phase,
                 cpuMillis + other.cpuMillis,
                 Math.max(usefulCores, other.usefulCores),
-                memoryBytes + other.memoryBytes);
+                memoryBytes + other.memoryBytes,
+                time.plus(other.time));
     }
 }

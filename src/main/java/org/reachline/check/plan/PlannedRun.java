@@ -78,7 +78,8 @@ final class PlannedRun implements TaskRun {
                 composing ? Progress.Phase.COMPOSING : search.phase(),
                 search.cpuMillis() + composedMillis,
                 composingAlone ? 1 : Math.max(composing ? 2 : 1, usefulCores),
-                search.memoryBytes());
+                search.memoryBytes(),
+                search.time());
     }
 
     @Override

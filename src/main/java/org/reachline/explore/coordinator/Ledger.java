@@ -85,11 +85,6 @@ final class Ledger {
         return latest.unsettled() == 0 && sentBytes == receivedBytes;
     }
 
-    /** Returns where the owners' time went in this attempt. */
-    TimeAccount time() {
-        return time;
-    }
-
     long busyNanos() {
         return busyNanos;
     }
@@ -143,7 +138,8 @@ final class Ledger {
                 phase,
                 TimeUnit.NANOSECONDS.toMillis(cpuNanos),
                 usefulCores,
-                memoryBytes);
+                memoryBytes,
+                time.inMillis());
     }
 
     /** Adds time that was spent on paths, and returns the progress. The workers have left, and hold nothing. */

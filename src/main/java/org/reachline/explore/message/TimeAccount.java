@@ -1,6 +1,9 @@
 package org.reachline.explore.message;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
+import org.reachline.task.OwnerTime;
 
 /**
  * Where some owners' time went, added up. Pauses of the JVM, and the work of links that share an owner's core, count towards
@@ -19,6 +22,13 @@ public record TimeAccount(long searchingNanos, long batchNanos, long waitingNano
                 searchingNanos + other.searchingNanos,
                 batchNanos + other.batchNanos,
                 waitingNanos + other.waitingNanos);
+    }
+
+    public OwnerTime inMillis() {
+        return new OwnerTime(
+                NANOSECONDS.toMillis(searchingNanos),
+                NANOSECONDS.toMillis(batchNanos),
+                NANOSECONDS.toMillis(waitingNanos));
     }
 
     public long busyNanos() {

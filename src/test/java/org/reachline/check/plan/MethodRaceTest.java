@@ -22,6 +22,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
+import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
 import org.reachline.task.Progress.Phase;
 import org.reachline.testing.Models;
@@ -99,17 +100,18 @@ final class MethodRaceTest {
     @Test
     void aCompositionThatTakesTheLeadPausesTheSearchAndGivesBackTheGroup() {
         run.resize(nodes(8));
-        exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 9_000, 50, 0);
+        OwnerTime time = new OwnerTime(7_000, 2_000, 500);
+        exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 9_000, 50, 0, time);
 
         race.decide(budget -> {
             budget.poll(0);
             assertThat(exploration.threads).containsExactly(0, 1, 1, 1, 1, 1, 1, 1);
             assertThat(exploration.paused).isFalse();
-            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 11_000, 50, 0));
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 11_000, 50, 0, time));
 
             budget.poll(1_000_000_000_000L);
             assertThat(exploration.paused).isTrue();
-            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 13_000, 1, 0));
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 13_000, 1, 0, time));
             return COMPOSED;
         });
 

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.TimeAccount;
+import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
 
 final class LedgerTest {
@@ -15,14 +16,25 @@ final class LedgerTest {
     @Test
     void countingAndTracingShowTheirTimeAndTracingHoldsNoWorkersMemory() {
         Ledger ledger = new Ledger();
-        Status searched =
-                new Status(0, 0, 0, 0, 0, new long[] {7}, 1 << 30, new TimeAccount(SECOND_NANOS, 0, 0), 0, List.of());
+        Status searched = new Status(
+                0,
+                0,
+                0,
+                0,
+                0,
+                new long[] {7},
+                1 << 30,
+                new TimeAccount(SECOND_NANOS * 3 / 4, SECOND_NANOS / 4, SECOND_NANOS / 2),
+                0,
+                List.of());
         ledger.record(searched);
         ledger.recordWhole(searched);
+        OwnerTime time = new OwnerTime(750, 250, 500);
 
         assertThat(ledger.counting(SECOND_NANOS, 4))
-                .isEqualTo(new Progress(7, 0, Progress.Phase.COUNTING, 2_000, 4, 1 << 30));
-        assertThat(ledger.traced(SECOND_NANOS)).isEqualTo(new Progress(7, 0, Progress.Phase.TRACING, 2_000, 1, 0));
+                .isEqualTo(new Progress(7, 0, Progress.Phase.COUNTING, 2_000, 4, 1 << 30, time));
+        assertThat(ledger.traced(SECOND_NANOS))
+                .isEqualTo(new Progress(7, 0, Progress.Phase.TRACING, 2_000, 1, 0, time));
         assertThat(ledger.traced(SECOND_NANOS).cpuMillis()).isEqualTo(3_000);
     }
 }

@@ -124,6 +124,11 @@ public interface Shards extends AutoCloseable {
     /** Returns a sample of about this many edges. */
     Sample takeSample(int size);
 
+    /** Tells how much each shard holds, for {@link StateSpace#divideByWeight}, if that has a use for it. */
+    default Optional<Sample> weigh() {
+        return Optional.empty();
+    }
+
     @Override
     void close();
 }

@@ -1,6 +1,7 @@
 package org.reachline.shard;
 
 import java.util.List;
+import java.util.Optional;
 import org.reachline.model.State;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
@@ -44,6 +45,14 @@ public interface StateSpace {
      * every state.
      */
     Division divide(List<Sample> samples, int owners, byte[] currentFunction);
+
+    /**
+     * Divides the markings before any work is known, by the {@link Shards#weigh weights} of a checkpoint's owners, or by none
+     * if there are no states yet. Returns nothing if the shards may as well be dealt out in turn.
+     */
+    default Optional<Division> divideByWeight(List<Sample> weights) {
+        return Optional.empty();
+    }
 
     /** Whether the order of expansion matters so much that all owners should keep in step. */
     default boolean needsRounds() {

@@ -57,9 +57,9 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, byte[] function, long pendingWork) {
+    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork) {
         this.session = session;
-        current = new Order.Assign(1, owners, ShardMap.even(function, owners.size()));
+        current = new Order.Assign(1, owners, map);
         peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
         surveyedNanos = peakNanos;

@@ -26,6 +26,7 @@ import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.Sweep;
+import org.reachline.shard.Sample;
 import org.reachline.store.Cbor;
 import org.reachline.store.Release;
 import org.reachline.transport.Peer;
@@ -57,7 +58,12 @@ final class Checkpoints {
     private int lastNumber;
 
     /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
-    private record Draft(CheckpointId id, Manifest manifest, List<Seat> owners, List<List<StoredFile>> parts) {}
+    private record Draft(
+            CheckpointId id,
+            Manifest manifest,
+            List<Seat> owners,
+            List<List<StoredFile>> parts,
+            List<Sample> weights) {}
 
     Checkpoints(Session session, Actor coordinator, CheckpointLog log, Roster roster) {
         this.roster = roster;
@@ -91,7 +97,7 @@ final class Checkpoints {
     Order.Save begin(Manifest manifest, List<Seat> owners) {
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
-        draft = new Draft(id, manifest, owners, new ArrayList<>());
+        draft = new Draft(id, manifest, owners, new ArrayList<>(), new ArrayList<>());
         return new Order.Save(id.number(), collectGarbage(id, Seat.nodesOf(owners)));
     }
 
@@ -142,6 +148,8 @@ final class Checkpoints {
             } else if (note instanceof Note.Saved saved
                     && saved.checkpoint() == current.id().number()) {
                 add(current, saved);
+            } else if (note instanceof Note.Weighed(Sample weights)) {
+                current.weights().add(weights);
             }
         }
     }
@@ -159,7 +167,7 @@ final class Checkpoints {
     private void write(Draft whole) {
         committing = true;
         Manifest manifest = whole.manifest()
-                .withFiles(whole.parts().stream().flatMap(List::stream).toList());
+                .withFiles(whole.parts().stream().flatMap(List::stream).toList(), whole.weights());
         String name = whole.id().manifest();
         RunFiles files = session.files();
         List<Peer> targets = CopyTargets.of(session.environment().self(), whole.owners(), session.plan());

@@ -152,6 +152,7 @@ final class Ledger {
     Manifest cut(byte[] shardFunction, boolean handedOver) {
         return new Manifest(
                 List.of(),
+                List.of(),
                 encoding(),
                 shardFunction,
                 latest.totalStates(),

@@ -3,18 +3,21 @@ package org.reachline.explore.coordinator;
 import com.github.luben.zstd.Zstd;
 import java.util.List;
 import org.reachline.explore.message.StoredFile;
+import org.reachline.shard.Sample;
 import org.reachline.shard.Sighting;
 import org.reachline.store.Cbor;
 
 /**
  * A checkpoint: every state that was visited or pending at one consistent cut, and what was found and spent until then.
  *
+ * @param weights how much each shard holds, if the owners could tell
  * @param encoding how the states are written
  * @param shardFunction how the markings were divided
  * @param handedOver whether it ended a suspended attempt, so that resuming it follows no failure
  */
 record Manifest(
         List<StoredFile> files,
+        List<Sample> weights,
         byte[] encoding,
         byte[] shardFunction,
         long states,
@@ -26,7 +29,7 @@ record Manifest(
         boolean handedOver) {
     /** Returns the checkpoint of a run that has done nothing. */
     static Manifest empty(byte[] encoding) {
-        return new Manifest(List.of(), encoding, new byte[0], 0, 0, List.of(), 0, 0, 0, true);
+        return new Manifest(List.of(), List.of(), encoding, new byte[0], 0, 0, List.of(), 0, 0, 0, true);
     }
 
     /** Its files repeat a few nodes and prefixes, so it shrinks to a few bytes for each. */
@@ -38,9 +41,10 @@ record Manifest(
         return Cbor.read(Zstd.decompress(bytes), Manifest.class);
     }
 
-    Manifest withFiles(List<StoredFile> stored) {
+    Manifest withFiles(List<StoredFile> stored, List<Sample> storedWeights) {
         return new Manifest(
                 stored,
+                storedWeights,
                 encoding,
                 shardFunction,
                 states,

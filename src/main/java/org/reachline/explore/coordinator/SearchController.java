@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -15,6 +16,8 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.shard.Division;
+import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -53,6 +56,7 @@ final class SearchController {
     private final Poller poller;
     private final Balancer balancer;
     private final long startNanos;
+    private final Set<Seat> formerOwners = new HashSet<>();
     private Progress.Phase phase = Progress.Phase.PREPARING;
     private long savedNanos;
     private long savingNanos;
@@ -82,14 +86,23 @@ final class SearchController {
         this.session = session;
         this.options = options;
         this.parts = parts;
-        balancer = new Balancer(
-                session,
-                parts.roster().ready(),
-                parts.spill().spilling() ? new byte[0] : from.shardFunction(),
-                from.pendingWork());
+        balancer = new Balancer(session, parts.roster().ready(), firstMap(from), from.pendingWork());
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
+    }
+
+    /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
+    private ShardMap firstMap(Manifest from) {
+        int owners = parts.roster().ready().size();
+        if (parts.spill().spilling()) {
+            return ShardMap.even(new byte[0], owners);
+        }
+        boolean weighed = from.files().isEmpty() || !from.weights().isEmpty();
+        Optional<Division> division =
+                weighed && owners > 1 ? session.space().divideByWeight(from.weights()) : Optional.empty();
+        return division.map(known -> ShardDealer.dealAnew(known, owners))
+                .orElseGet(() -> ShardMap.even(from.shardFunction(), owners));
     }
 
     void start(Manifest from, Patience patience) {
@@ -177,12 +190,10 @@ final class SearchController {
     private void adjustGroup() {
         Roster roster = parts.roster();
         boolean spread = options.spread() > 0 || parts.spill().spilling();
-        List<Seat> available = roster.within(parts.handle().members());
-        Set<Seat> staying = new HashSet<>(available);
-        staying.addAll(balancer.current().owners());
         if (!parts.checkpoints().busy()) {
-            roster.retain(staying);
+            dismissUnwanted();
         }
+        List<Seat> available = roster.within(parts.handle().members());
         boolean young =
                 session.nanoTime() - startNanos < session.environment().limits().aloneNanos();
         if (spread || !young || available.isEmpty()) {
@@ -201,6 +212,15 @@ final class SearchController {
         } else {
             poller.afterPause(this::search);
         }
+    }
+
+    /** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
+    private void dismissUnwanted() {
+        Set<Seat> staying = new HashSet<>(parts.roster().within(parts.handle().members()));
+        staying.removeAll(formerOwners);
+        formerOwners.clear();
+        staying.addAll(balancer.current().owners());
+        parts.roster().retain(staying);
     }
 
     private void adjustSpilledGroup(List<Seat> available) {
@@ -240,6 +260,7 @@ final class SearchController {
         long heldNanos = session.nanoTime();
         poller.settle(before -> {
             moving = true;
+            formerOwners.addAll(balancer.current().owners());
             parts.waves()
                     .send(
                             parts.roster().ready(),

@@ -46,6 +46,15 @@ final class ShardDealer {
         return owners;
     }
 
+    /** Deals out shards that have no owner yet, to equally fast owners. */
+    static ShardMap dealAnew(Division division, int owners) {
+        double[] speeds = new double[owners];
+        Arrays.fill(speeds, 1.0 / owners);
+        short[] present = new short[ShardMap.SHARDS];
+        Arrays.fill(present, NOBODY);
+        return new ShardMap(division.function(), deal(division, speeds, present));
+    }
+
     /** Returns the time that the slowest owner needs for its part, where the whole group needs 1 at best. */
     static double makespan(double[] shares, double[] speeds, short[] owners) {
         double[] loads = new double[speeds.length];

@@ -18,6 +18,9 @@ public sealed interface Note {
     /** A worker's sample, and for how long it was busy with the work that the sample stands for. */
     record Surveyed(int worker, Sample sample, long busyNanos) implements Note {}
 
+    /** How much each of a worker's shards holds at the checkpoint that it has just begun. */
+    record Weighed(Sample weights) implements Note {}
+
     /** A successor of this state does not fit the encoding. */
     record Outgrown(State source) implements Note {}
 

@@ -244,6 +244,7 @@ final class Owner implements AutoCloseable {
                 session.files().sweep(seat.node(), order.sweep());
             }
             shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(batch)));
+            shards.weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
             writer = new CheckpointWriter(
                     checkpoint,

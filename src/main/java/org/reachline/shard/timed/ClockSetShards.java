@@ -281,6 +281,11 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
+    public Optional<Sample> weigh() {
+        return Optional.of(router.weigh());
+    }
+
+    @Override
     public void close() {
         memory.close();
     }

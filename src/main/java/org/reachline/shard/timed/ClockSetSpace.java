@@ -1,6 +1,7 @@
 package org.reachline.shard.timed;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.encoding.Unboundedness;
 import org.reachline.model.State;
@@ -80,6 +81,11 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return new Division(currentFunction, WorkMeter.shares(samples), ShardFunction.SHARDS_PER_GROUP);
+    }
+
+    @Override
+    public Optional<Division> divideByWeight(List<Sample> weights) {
+        return Optional.of(divide(weights, 1, new byte[0]));
     }
 
     @Override

@@ -6,12 +6,15 @@ import static org.reachline.clocks.Sets.EMPTY;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
+import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.SliceTree;
 import org.reachline.store.NumberReader;
+import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
@@ -24,6 +27,9 @@ import org.reachline.task.MemoryAccount;
  * the contents of a batch, or those of a shard that this owner has lost. One thread uses it at a time.
  */
 final class Router implements ClockSets.Roots {
+    /** Even a single marking outweighs the allowance that {@link WorkMeter#shares} makes for all shards. */
+    private static final long WEIGHT_PER_MARKING = ShardMap.SHARDS;
+
     private final MarkingCodec codec;
     private final int words;
     private final LabelledSets sets;
@@ -112,6 +118,22 @@ final class Router implements ClockSets.Roots {
             store.offer(offers);
             sets.diagrams().tidy();
         }
+    }
+
+    /** Weighs each shard by its markings. Those of a group are spread evenly over this owner's shards of it. */
+    Sample weigh() {
+        WorkMeter meter = new WorkMeter();
+        for (int group = 0; group < ShardFunction.GROUPS; group++) {
+            KeyTable table = store.table(group);
+            if (table != null && table.size() > 0) {
+                int first = group * ShardFunction.SHARDS_PER_GROUP;
+                int[] own = IntStream.range(first, first + ShardFunction.SHARDS_PER_GROUP)
+                        .filter(shard -> !isForeign(shard))
+                        .toArray();
+                meter.record(own, own.length, WEIGHT_PER_MARKING * table.size());
+            }
+        }
+        return meter.take();
     }
 
     boolean hasOutgoing() {

@@ -21,7 +21,7 @@ class ManifestTest {
                         CheckpointId.logPrefix(7, index / 1250) + index % 1250,
                         List.of(peers.get(index / 1250), peers.get((index / 1250 + 1) % 400))))
                 .toList();
-        byte[] bytes = Manifest.empty(new byte[0]).withFiles(files).toBytes();
+        byte[] bytes = Manifest.empty(new byte[0]).withFiles(files, List.of()).toBytes();
         assertThat(bytes.length).isLessThan(Transport.MAX_PAYLOAD_BYTES / 16);
         assertThat(Manifest.read(bytes).files()).isEqualTo(files);
     }

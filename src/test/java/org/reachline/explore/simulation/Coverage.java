@@ -1,5 +1,8 @@
 package org.reachline.explore.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -7,11 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
+import org.reachline.shard.timed.ClockSetSpace;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
 final class Coverage {
@@ -19,8 +24,12 @@ final class Coverage {
         RESUMED,
         GREW,
         SHRANK,
+        KEPT_GROUPS_WHOLE_ON_RESUMING,
         REBALANCED,
         CHANGED_FUNCTION,
+        MOVED_IN_ROUNDS,
+        SAVED_IN_ROUNDS,
+        WIDENED_TIMED,
         USED_GRID,
         WITHHELD_CREDIT,
         LOST_A_FILE,
@@ -33,9 +42,15 @@ final class Coverage {
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
+
+    /** The workers on other nodes that were asked to join, by their encoding. */
+    final Multiset<ByteBuffer> joined = HashMultiset.create();
+
     int spilledFiles;
     private final Simulation world;
     private final Set<List<Long>> called = new HashSet<>();
+    private final Set<Long> spilling = new HashSet<>();
+    private final Set<Long> inRounds = new HashSet<>();
     private final Map<Long, Order.Assign> assignments = new HashMap<>();
 
     Coverage(Simulation world) {
@@ -52,7 +67,13 @@ final class Coverage {
     void sending(Envelope envelope) {
         if (envelope.message() instanceof Message.Report report) {
             note(Feature.LOST_A_FILE, !report.status().notesOf(Note.Lost.class).isEmpty());
+            note(
+                    Feature.WIDENED_TIMED,
+                    isTimed() && !report.status().notesOf(Note.Outgrown.class).isEmpty());
         } else if (envelope.message() instanceof Message.Bundle bundle) {
+            if (isTimed() && bundle.stageEnd() != null && !bundle.batches().isEmpty()) {
+                inRounds.add(envelope.attempt());
+            }
             note(
                     Feature.WORKED_IN_ROUNDS,
                     bundle.stageEnd() != null && !bundle.batches().isEmpty());
@@ -64,7 +85,20 @@ final class Coverage {
         }
     }
 
+    private boolean isTimed() {
+        return world.space.real() instanceof ClockSetSpace;
+    }
+
     private void see(Envelope envelope, Order order) {
+        if (order instanceof Order.Join join) {
+            joined.add(ByteBuffer.wrap(join.encoding()));
+            if (join.spill() != null) {
+                spilling.add(envelope.attempt());
+            }
+        } else if (inRounds.contains(envelope.attempt()) && !spilling.contains(envelope.attempt())) {
+            note(Feature.SAVED_IN_ROUNDS, order instanceof Order.Save);
+            note(Feature.MOVED_IN_ROUNDS, order instanceof Order.Assign assign && assign.epoch() > 1);
+        }
         if (spilledFiles > 0) {
             reached.add(Feature.SPILLED);
             note(Feature.MOVED_SPILLED_SHARDS, order instanceof Order.Assign);
@@ -78,6 +112,12 @@ final class Coverage {
         if (order instanceof Order.Join && !called.add(List.of(envelope.attempt(), (long) envelope.to()))) {
             // Its node may have restarted in between.
             world.breaches.add("worker " + envelope.to() + " was asked to join twice");
+        } else if (order instanceof Order.Load && isTimed() && assignments.containsKey(envelope.attempt())) {
+            short[] owners = assignments.get(envelope.attempt()).map().owners();
+            long changes = IntStream.range(1, owners.length)
+                    .filter(shard -> owners[shard] != owners[shard - 1])
+                    .count();
+            note(Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, changes > 0 && changes < owners.length / 16);
         } else if (order instanceof Order.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
         } else if (order instanceof Order.Assign next) {
@@ -91,6 +131,7 @@ final class Coverage {
                 note(
                         Feature.CHANGED_FUNCTION,
                         last != null
+                                && !spilling.contains(envelope.attempt())
                                 && !Arrays.equals(
                                         last.map().function(), next.map().function()));
             }

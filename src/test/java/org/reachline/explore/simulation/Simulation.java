@@ -13,7 +13,6 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Limits;
-import org.reachline.shard.StateSpace;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -29,7 +28,7 @@ final class Simulation {
 
     final SplittableRandom random;
     final Timeline timeline;
-    final StateSpace space;
+    final SmallSpace space;
     final Limits limits;
     final List<Peer> peers;
     final SimulatedCatalog catalog = new SimulatedCatalog(this);

@@ -8,10 +8,12 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
@@ -30,8 +32,11 @@ class SimulationTest {
             Map.entry(Coverage.Feature.GREW, 17),
             Map.entry(Coverage.Feature.SHRANK, 13),
             Map.entry(Coverage.Feature.REBALANCED, 12),
-            // Only packed states have a function that changes.
-            Map.entry(Coverage.Feature.CHANGED_FUNCTION, 2),
+            // Only packed states have a function that changes in memory, and they are a third of the runs.
+            Map.entry(Coverage.Feature.CHANGED_FUNCTION, 3),
+            Map.entry(Coverage.Feature.MOVED_IN_ROUNDS, 5),
+            Map.entry(Coverage.Feature.SAVED_IN_ROUNDS, 5),
+            Map.entry(Coverage.Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, 9),
             Map.entry(Coverage.Feature.USED_GRID, 9),
             Map.entry(Coverage.Feature.WITHHELD_CREDIT, 9),
             Map.entry(Coverage.Feature.LOST_A_FILE, 1),
@@ -64,6 +69,28 @@ class SimulationTest {
     }
 
     @Test
+    void aTimedSearchWhoseCountersGrowTooWideStartsAgainWhateverFails() {
+        Task task = Task.of(Models.parse("""
+                module Plant {
+                  place raw = 2, half, part, idle = 1, busy
+                  transition cut : raw[1, inf] -> 3 * half
+                  transition load : idle + half -> busy
+                  transition press : busy[1, 3] -> idle + 3 * part }
+                module Lamp { place lit = 1, dark  transition dim : lit[1, 2] -> dark  transition shine : dark[2, 2] -> lit }
+                configuration Line {
+                  instance plant : Plant  instance one : Lamp  instance two : Lamp
+                  invariant room : plant.part < 18 }
+                """));
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        assertThat(LongStream.range(0, 60)
+                        .parallel()
+                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, 0), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(reached.count(Coverage.Feature.WIDENED_TIMED)).isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             Simulation first = simulate(seed);
@@ -86,6 +113,10 @@ class SimulationTest {
                         / 2
                         / PlainExplorer.explore(task).work().exploredStates()
                 : 0;
+        return simulate(seed, task, bytesPerState);
+    }
+
+    private static Simulation simulate(long seed, Task task, long bytesPerState) {
         Simulation simulation =
                 new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6));
         simulation.run();
@@ -93,8 +124,12 @@ class SimulationTest {
     }
 
     private static Optional<String> failureOf(long seed, Multiset<Coverage.Feature> reached) {
+        return failureOf(seed, () -> simulate(seed), reached);
+    }
+
+    private static Optional<String> failureOf(long seed, Supplier<Simulation> run, Multiset<Coverage.Feature> reached) {
         try {
-            Simulation simulation = simulate(seed);
+            Simulation simulation = run.get();
             assertThat(simulation.breaches).as("breaches").isEmpty();
             assertThat(simulation.answers).as("answers").isNotEmpty();
             simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.space.task(), answer));

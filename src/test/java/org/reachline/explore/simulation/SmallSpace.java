@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -71,7 +72,16 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
 
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
-        return real.divide(samples, owners, currentFunction);
+        Division chosen = real.divide(samples, owners, currentFunction);
+        // Packed states seldom change their function unless they are many. Any number of low bits is a valid one.
+        return real instanceof PackedSpace && markingsPerOwner < 4
+                ? new Division(Ints.toByteArray(2 + (owners + samples.size()) % 4), chosen.shares())
+                : chosen;
+    }
+
+    @Override
+    public Optional<Division> divideByWeight(List<Sample> weights) {
+        return real.divideByWeight(weights);
     }
 
     @Override

@@ -1,15 +1,22 @@
 package org.reachline.shard.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.graph.Tally;
+import org.reachline.shard.Division;
 import org.reachline.shard.Portions;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
@@ -88,6 +95,86 @@ class ClockSetShardsTest {
         while (takeTurn(owners)) {}
         assertThat(count(owners)).isEqualTo(expected);
         owners.forEach(Shards::close);
+    }
+
+    /** Senders and receivers collect at different times, while batches that name earlier sets are on their way. */
+    @Test
+    void linksStayInStepThroughCollectionsAndDelays() {
+        int answers = 0;
+        for (long bytes = 1 << 20; answers < 4; bytes += bytes / 8) {
+            List<Shards> owners = List.of(newOwner(bytes, 3, 0), newOwner(bytes, 3, 1), newOwner(bytes, 3, 2));
+            try {
+                searchOverSlowLinks(owners, new SplittableRandom(bytes));
+                assertThat(count(owners)).isEqualTo(expected);
+                answers++;
+            } catch (NoVerdictException refusal) {
+                assertThat(refusal).hasMessageContaining("out of memory");
+            } finally {
+                owners.forEach(Shards::close);
+            }
+        }
+    }
+
+    @Test
+    void aShardsWeightIsItsPartOfTheMarkingsWhoeverOwnsIt() {
+        List<Shards> one = List.of(newOwner(AMPLE_BYTES, 1, 0));
+        List<Shards> two = List.of(newOwner(AMPLE_BYTES, 2, 0), newOwner(AMPLE_BYTES, 2, 1));
+        double[] alone = sharesOfGroups(one);
+        assertThat(Arrays.stream(alone).filter(share -> share > 1e-3).count()).isBetween(10L, 200L);
+        assertThat(sharesOfGroups(two)).containsExactly(alone, within(1e-6));
+    }
+
+    private static double[] sharesOfGroups(List<Shards> owners) {
+        owners.getFirst().addEntries();
+        deliverAll(owners);
+        while (takeTurn(owners) || owners.stream().anyMatch(owner -> owner.pendingMarkings() > 0)) {}
+        Division division = new ClockSetSpace(LOOP)
+                .divideByWeight(owners.stream()
+                        .map(owner -> owner.weigh().orElseThrow())
+                        .toList())
+                .orElseThrow();
+        owners.forEach(Shards::close);
+        double[] shares = new double[ShardFunction.GROUPS];
+        for (int shard = 0; shard < ShardMap.SHARDS; shard++) {
+            shares[ShardFunction.groupOf(shard)] += division.shares()[shard];
+        }
+        return shares;
+    }
+
+    private static void searchOverSlowLinks(List<Shards> owners, SplittableRandom random) {
+        List<Deque<Runnable>> links = Stream.<Deque<Runnable>>generate(ArrayDeque::new)
+                .limit((long) owners.size() * owners.size())
+                .toList();
+        owners.getFirst().addEntries();
+        do {
+            for (int sender = 0; sender < owners.size(); sender++) {
+                Shards owner = owners.get(sender);
+                List<Deque<Runnable>> own = links.subList(sender * owners.size(), (sender + 1) * owners.size());
+                owner.beginRound(random.nextInt(4) == 0);
+                while (owner.expand()) {}
+                while (owner.hasOutgoing()) {
+                    owner.drain(new OrderedOutlet(owners, own));
+                }
+            }
+            for (Deque<Runnable> link : links) {
+                while (!link.isEmpty() && random.nextInt(8) > 0) {
+                    link.remove().run();
+                }
+            }
+        } while (links.stream().anyMatch(link -> !link.isEmpty())
+                || owners.stream().anyMatch(owner -> owner.pendingMarkings() > 0));
+    }
+
+    private record OrderedOutlet(List<Shards> owners, List<Deque<Runnable>> links) implements Shards.Outlet {
+        @Override
+        public void send(int owner, byte[] batch) {
+            links.get(owner).add(() -> owners.get(owner).absorb(batch));
+        }
+
+        @Override
+        public boolean keepsOrder() {
+            return true;
+        }
     }
 
     private static Shards newOwner(long bytes, int ownerCount, int self) {

@@ -1,0 +1,45 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.Exploration;
+import org.reachline.shard.packed.PackedSpace;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
+
+class ShrinkingTest {
+    /** A grid, and then a long chain. */
+    private final Task task = Task.of(Models.parse("""
+            module Plant {
+              place a = 4, b = 4, c = 4, done, tail, rest
+              transition countA : a -> done
+              transition countB : b -> done
+              transition countC : c -> done
+              transition turn : 12 * done -> 3000 * tail
+              transition follow : tail -> rest }
+            configuration Line { instance plant : Plant }
+            """));
+
+    @Test
+    void aWorkerThatHasGivenItsShardsAwayIsReplacedWithItsTables() {
+        // The work of packed states is their number, so the chain is narrow.
+        Simulation world = LongStream.range(0, 100)
+                .mapToObj(seed -> new Simulation(seed, task, 0, 3))
+                .filter(drawn -> drawn.space.real() instanceof PackedSpace)
+                .findFirst()
+                .orElseThrow();
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        Outcomes.assertRight(task, exploration.outcome().getNow(null));
+        assertThat(world.coverage.reached).contains(Coverage.Feature.SHRANK);
+        assertThat(world.coverage.joined.entrySet())
+                .as("two at first, and then their replacements")
+                .anyMatch(workers -> workers.getCount() > 2);
+    }
+}

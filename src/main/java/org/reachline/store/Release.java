@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.function.Supplier;
 import java.util.zip.ZipFile;
 
-/** The version of this program, such as {@code 0.1.0+3fa41c07}. The part after the plus tells builds apart. */
+/** The version of this program, such as {@code 0.3.0+3fa41c07}. The part after the plus tells builds apart. */
 public final class Release {
     private static final Supplier<String> VERSION = Suppliers.memoize(Release::read);
 

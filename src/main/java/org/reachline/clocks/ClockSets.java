@@ -256,10 +256,6 @@ public final class ClockSets {
         return droppedWords + store.young.usedWords() + merger.work() + WORK_PER_TEST * tests;
     }
 
-    public long internedWords() {
-        return store.old.usedWords();
-    }
-
     /** Lets go of the sets that are not interned, if they are worth it. */
     public void tidy() {
         if (store.young.usedWords() > youngLimitWords || work() - workWhenTidied > MOST_WORK_TO_TIDY) {

@@ -55,8 +55,7 @@ public final class SpillBudget {
 
     /** Returns the size at which a slice should be split now. Tables grow by copying, so they need as much again. */
     long sliceBytes() {
-        long free = pool.surelyGrantedBytes() - pool.usedBytes();
-        return Math.clamp(free, memoryBytes / LEAST_SLICE_FRACTION, memoryBytes / 2);
+        return Math.clamp(freeBytes(), memoryBytes / LEAST_SLICE_FRACTION, memoryBytes / 2);
     }
 
     /** Throws {@link NoVerdictException} unless the files, or the tables of all slices, may take this much. */
@@ -75,6 +74,19 @@ public final class SpillBudget {
         if (swappingBytesLeft < 0) {
             throw spent("far too slow with its states on disk");
         }
+    }
+
+    /**
+     * Returns whether a turn that ran out of memory, and is closed, may be taken again. It may while others hold most of
+     * this owner's memory, since they mostly do so only for a turn of their own.
+     */
+    boolean payForRetry(long tableBytes) {
+        swappingBytesLeft -= Math.max(BYTES_PER_TURN, tableBytes);
+        return freeBytes() < memoryBytes / 2 && swappingBytesLeft >= 0;
+    }
+
+    private long freeBytes() {
+        return pool.surelyGrantedBytes() - pool.usedBytes();
     }
 
     private static NoVerdictException spent(String what) {

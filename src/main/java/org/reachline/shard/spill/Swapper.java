@@ -76,8 +76,9 @@ final class Swapper implements AutoCloseable {
             continueTurn(turn, expanding);
             return true;
         }
-        slices.next(expanding).ifPresent(slice -> begin(slice, false));
-        return turn != null;
+        Optional<Slice> next = slices.next(expanding);
+        next.ifPresent(slice -> begin(slice, false));
+        return next.isPresent();
     }
 
     /** Does the same to count the slices. One may have to be split even then. */
@@ -85,15 +86,24 @@ final class Swapper implements AutoCloseable {
         if (advance(false)) {
             return true;
         }
-        slices.all().stream().filter(slice -> slice.tallies == null).findFirst().ifPresent(slice -> begin(slice, true));
-        return turn != null;
+        Optional<Slice> next =
+                slices.all().stream().filter(slice -> slice.tallies == null).findFirst();
+        next.ifPresent(slice -> begin(slice, true));
+        return next.isPresent();
     }
 
     private void begin(Slice slice, boolean counting) {
         parts = UNDIVIDED;
         sampledBytes = 0;
-        turn = new Turn(slice, counting, newTables.get(), slices, store);
-        slices.confine(turn.tables, slice);
+        try {
+            turn = new Turn(slice, counting, newTables.get(), slices, store);
+            slices.confine(turn.tables, slice);
+        } catch (NoVerdictException failure) {
+            endTurn();
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !budget.payForRetry(0)) {
+                throw failure;
+            }
+        }
     }
 
     private void continueTurn(Turn current, boolean expanding) {
@@ -104,11 +114,17 @@ final class Swapper implements AutoCloseable {
                 return;
             }
         } catch (NoVerdictException failure) {
-            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !divide(current, false)) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;
             }
+            boolean divisible = divide(current, false);
+            long tableBytes = current.tables.memoryBytes();
             endTurn();
-            split(current.slice);
+            if (divisible) {
+                split(current.slice);
+            } else if (!budget.payForRetry(tableBytes)) {
+                throw failure;
+            }
             return;
         }
         endTurn();

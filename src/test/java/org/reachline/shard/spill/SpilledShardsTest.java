@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.group.Limits;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.Tally;
+import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.StateSpace;
@@ -34,6 +37,7 @@ class SpilledShardsTest {
     private final Files files = new Files();
     private int freeSwaps = Limits.DEFAULT.freeSwaps();
     private int turns;
+    private IntConsumer beforeTurn = _ -> {};
 
     private static final class Files implements SpillFiles {
         final Map<Long, byte[]> contents = new HashMap<>();
@@ -86,6 +90,28 @@ class SpilledShardsTest {
         assertThat(tally.states()).isEqualTo(64 * 64 * 64);
     }
 
+    /** With no room the tables cannot be made, and with a little they cannot grow. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100_000, 200_000})
+    void aSliceWaitsForMemoryThatOthersHoldForAWhile(int roomBytes) {
+        long heldBytes = pool.limitBytes() - roomBytes;
+        beforeTurn = turn -> {
+            if (turn == 1) {
+                pool.reserve(heldBytes);
+            } else if (turn == 40) {
+                pool.release(heldBytes);
+            }
+        };
+        assertThat(explore(counters(3, 64, true)).states()).isEqualTo(64 * 64 * 64);
+    }
+
+    @Test
+    void memoryThatOthersHoldForEverEndsTheSearch() {
+        beforeTurn = turn -> pool.reserve(turn == 1 ? pool.limitBytes() : 0);
+        assertThatThrownBy(() -> explore(counters(3, 64, true))).hasMessageStartingWith("out of memory: the limit");
+        pool.release(pool.limitBytes());
+    }
+
     @Test
     void anEndlessSearchThatKeepsChangingItsSliceIsGivenUp() {
         StateSpace space = new ClockSetSpace(Task.of(Models.parse(Models.GROWS_BEHIND_TESTS_FOR_ZERO)));
@@ -117,8 +143,11 @@ class SpilledShardsTest {
 
     private Tally explore(StateSpace space, byte[] encoding) {
         turns = 0;
-        try (SpilledShards shards = new SpilledShards(
-                1, () -> space.newShards(encoding, pool, turns++), files, new SpillBudget(pool, 1, freeSwaps))) {
+        Supplier<MemoryShards> newTables = () -> {
+            beforeTurn.accept(turns);
+            return space.newShards(encoding, pool, turns++);
+        };
+        try (SpilledShards shards = new SpilledShards(1, newTables, files, new SpillBudget(pool, 1, freeSwaps))) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();
             while (shards.expand()) {

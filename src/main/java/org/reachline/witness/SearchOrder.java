@@ -25,6 +25,10 @@ import org.reachline.task.MemoryAccount;
  * once that has taken a while, or has grown wide. One takes the marking that differs least from one that is known to meet a goal. The other
  * two find the detours on which that one is stuck: one takes only markings with some {@link Novelty}, and the last makes
  * for the {@link Thresholds}.
+ *
+ * <p>A search that mostly returns to known markings lacks clock values, not markings. It must then follow the clocks'
+ * drift among the markings near the goal, which the other orders would keep flooding with new states. So the nearest
+ * markings then get most turns.
  */
 final class SearchOrder {
     private static final int TURNS_BEFORE_GUIDANCE = 20_000;
@@ -32,6 +36,12 @@ final class SearchOrder {
     private static final int BYTES_PER_ENTRY = 32;
     private static final int ORDERS = 4;
     private static final int LEAST_TURNS_FOR_A_THRESHOLD = 4_000;
+
+    /** A search lacks clock values once it has had more turns than this for each marking that it knows. */
+    private static final int MOST_TURNS_PER_MARKING = 2;
+
+    /** The orders then share one turn in so many, and the nearest markings have the rest. */
+    private static final int TURNS_PER_SHARED_TURN = 8;
 
     /** Only the places that an invariant reads must become as in the sighted marking, so their tokens count more. */
     private static final int FOCUS_WEIGHT = 30;
@@ -53,6 +63,7 @@ final class SearchOrder {
     private @Nullable Sighting guide;
     private int[] focus = {};
     private long turns;
+    private long extraTurns;
     private long guidedSince;
     private long aimedSince;
 
@@ -78,6 +89,22 @@ final class SearchOrder {
 
     /** Returns a marking with pending states, or none if there is none. */
     int next(Sighting goal) {
+        int nearest = isExtraTurn(goal) ? dequeue(byDistance) : NONE;
+        if (nearest == NONE) {
+            return nextInTurn(goal);
+        }
+        extraTurns++;
+        return nearest;
+    }
+
+    private boolean isExtraTurn(Sighting goal) {
+        long allTurns = turns + extraTurns;
+        return allTurns > (long) MOST_TURNS_PER_MARKING * markings.size()
+                && allTurns % TURNS_PER_SHARED_TURN != 0
+                && goal.equals(guide);
+    }
+
+    private int nextInTurn(Sighting goal) {
         turns++;
         if ((turns > TURNS_BEFORE_GUIDANCE || markings.size() - turns > FRONTIER_BEFORE_GUIDANCE)
                 && !goal.equals(guide)
@@ -137,10 +164,13 @@ final class SearchOrder {
         }
     }
 
-    /** Each expansion counts as distance, so that no marking near the goal is expanded for ever. */
+    /**
+     * Expansions count as distance, so that no marking near the goal is expanded for ever. They count by their root,
+     * since a path on which clocks drift passes the same markings again and again.
+     */
     private void addGuided(int marking, int[] key, int @Nullable [] predecessor) {
         int distance = distanceToGoal(key);
-        int rank = distance + markings.expansions(marking);
+        int rank = distance + (int) Math.sqrt(markings.expansions(marking));
         enqueue(byDistance, rank, marking);
         switch (novelty.rate(key, predecessor, distance)) {
             case NEW_FACT -> enqueue(byNovelty, rank, marking);

@@ -7,6 +7,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.Replay;
+import org.reachline.model.Model;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
@@ -15,6 +18,56 @@ import org.reachline.task.Witness;
 import org.reachline.testing.Models;
 
 class WitnessSearchTest {
+    private static final String DRIFTING_LINE =
+            """
+            module Station(low, high, limit) {
+              input condition part, blocked, held
+              output event take = load
+              output event put = unload
+              place idle = 1, working, finished, stuck, alarm, watched
+              transition load : idle -> working + watched when part and not held
+              transition finish : working[low, high] + watched -> finished
+              transition jam : working[low, high] -> stuck
+              transition trip : stuck + watched[limit, inf] -> alarm
+              transition acknowledge : alarm[6, inf] -> idle
+              transition unload : finished -> idle when not blocked
+            }
+            module Feeder {
+              input condition full
+              output event put = feed
+              place fetching = 1, ready
+              transition arrive : fetching[8, 10] -> ready
+              transition feed : ready -> fetching when not full
+            }
+            module Buffer {
+              input event put, take
+              output condition part = parts
+              output condition full = parts >= 2
+              place parts
+              transition enter : -> parts when parts < 2 on put
+              transition leave : parts -> on take
+            }
+            module OnDelay {
+              input condition signal
+              output condition on_long = elapsed
+              place low = 1, counting, elapsed
+              transition rise : low -> counting when signal
+              transition drop : counting -> low when not signal
+              transition elapse : counting[4, inf] -> elapsed when signal
+              transition fall : elapsed -> low when not signal
+            }
+            configuration Line {
+              instance feeder : Feeder  instance queue : OnDelay
+              instance s0 : Station(8, 10, 12)  instance s1 : Station(13, 15, 18)
+              instance s2 : Station(8, 10, 14)  instance s3 : Station(11, 12, 14)
+            """ + repeated(4, "instance bN : Buffer  connect bN.part -> sN.part  connect sN.take -> bN.take") + """
+              connect b0.full -> feeder.full  connect feeder.put -> b0.put
+              connect s0.put -> b1.put  connect s1.put -> b2.put  connect s2.put -> b3.put
+              connect b2.full -> s0.blocked  connect b2.full -> s1.blocked  connect b2.full -> s2.blocked
+              connect b3.full -> queue.signal  connect queue.on_long -> s0.held
+              invariant not_all_full : b0.parts + b1.parts + b2.parts + b3.parts < 8
+            }""";
+
     @Test
     void aDeadlockAmongManyRivalsNeedsLittleMemory() {
         Task task = net(repeated(200, "place waitN = 1, doneN  transition goN : waitN -> doneN"), "");
@@ -50,6 +103,28 @@ class WitnessSearchTest {
         assertThat(find(task, Goal.Kind.INVARIANT, name -> name.contains("fault"))
                         .moves())
                 .hasSizeBetween(601, 1000);
+    }
+
+    /** The buffers are all full only after the stations have drifted against each other for dozens of cycles. */
+    @Test
+    void aGoalBehindALongDriftOfClocksNeedsFewVisits() {
+        Model model = Models.parse(DRIFTING_LINE);
+        int[] marking = model.configurations().getFirst().places().stream()
+                .mapToInt(place -> place.name().endsWith("parts") ? 2 : place.tokens())
+                .toArray();
+        List<Sighting> sightings = List.of(new Sighting(new Goal(Goal.Kind.INVARIANT, 0, 0), marking));
+        try (WitnessSearch search =
+                new WitnessSearch(Task.of(model), sightings, new MemoryPool(256 << 20), Witness.MAX_MOVES)) {
+            while (!search.finished() && search.visits() < 400_000) {
+                search.advance();
+            }
+            assertThat(search.found()).hasSize(1);
+            Interpreter interpreter = new Interpreter(model);
+            Replay replay = interpreter.replay(
+                    interpreter.initial(), search.found().getFirst().moves());
+            assertThat(replay.complete()).isTrue();
+            assertThat(interpreter.violated(replay.end())).containsExactly(0);
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
@@ -59,11 +60,7 @@ final class Checkpoints {
 
     /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
     private record Draft(
-            CheckpointId id,
-            Manifest manifest,
-            List<Seat> owners,
-            List<List<StoredFile>> parts,
-            List<Sample> weights) {}
+            CheckpointId id, Manifest manifest, List<Seat> owners, List<List<FileRange>> parts, List<Sample> weights) {}
 
     Checkpoints(Session session, Actor coordinator, CheckpointLog log, Roster roster) {
         this.roster = roster;

@@ -88,7 +88,7 @@ public final class Coordinator extends Actor {
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, this::finish);
-        int workers = options.spread() > 0 || !manifest.files().isEmpty() ? Integer.MAX_VALUE : 1;
+        int workers = options.spread() > 0 || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : 1;
         roster.enlist(
                 handle.members(),
                 workers,

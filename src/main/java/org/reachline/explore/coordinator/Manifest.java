@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import com.github.luben.zstd.Zstd;
 import java.util.List;
+import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Sighting;
@@ -16,7 +17,7 @@ import org.reachline.store.Cbor;
  * @param handedOver whether it ended a suspended attempt, so that resuming it follows no failure
  */
 record Manifest(
-        List<StoredFile> files,
+        List<FileRange> ranges,
         List<Sample> weights,
         byte[] encoding,
         byte[] shardFunction,
@@ -32,7 +33,11 @@ record Manifest(
         return new Manifest(List.of(), List.of(), encoding, new byte[0], 0, 0, List.of(), 0, 0, 0, true);
     }
 
-    /** Its files repeat a few nodes and prefixes, so it shrinks to a few bytes for each. */
+    /** Returns a new list. */
+    List<StoredFile> files() {
+        return ranges.stream().flatMap(FileRange::files).toList();
+    }
+
     byte[] toBytes() {
         return Zstd.compress(Cbor.write(this), 1);
     }
@@ -41,7 +46,7 @@ record Manifest(
         return Cbor.read(Zstd.decompress(bytes), Manifest.class);
     }
 
-    Manifest withFiles(List<StoredFile> stored, List<Sample> storedWeights) {
+    Manifest withFiles(List<FileRange> stored, List<Sample> storedWeights) {
         return new Manifest(
                 stored,
                 storedWeights,

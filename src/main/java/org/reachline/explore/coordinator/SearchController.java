@@ -16,6 +16,7 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
@@ -98,7 +99,7 @@ final class SearchController {
         if (parts.spill().spilling()) {
             return ShardMap.even(new byte[0], owners);
         }
-        boolean weighed = from.files().isEmpty() || !from.weights().isEmpty();
+        boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         Optional<Division> division =
                 weighed && owners > 1 ? session.space().divideByWeight(from.weights()) : Optional.empty();
         return division.map(known -> ShardDealer.dealAnew(known, owners))
@@ -107,29 +108,29 @@ final class SearchController {
 
     void start(Manifest from, Patience patience) {
         parts.waves().send(parts.roster().ready(), balancer.current(), _ -> {
-            if (from.files().isEmpty()) {
+            if (from.ranges().isEmpty()) {
                 parts.waves().send(parts.roster().ready(), new Order.Begin(), _ -> search());
             } else {
                 phase = Progress.Phase.RESTORING;
-                restore(from, 0, patience);
+                restore(from, from.files(), patience);
             }
         });
     }
 
-    private void restore(Manifest from, int filesRead, Patience patience) {
+    private void restore(Manifest from, List<StoredFile> unread, Patience patience) {
         List<Seat> owners = balancer.current().owners();
-        int end = Math.min(from.files().size(), filesRead + FILES_PER_ORDER);
-        List<Order.Reading> readings = IntStream.range(filesRead, end)
-                .mapToObj(index -> new Order.Reading(
-                        owners.get(index % owners.size()).number(), from.files().get(index)))
+        int end = Math.min(unread.size(), FILES_PER_ORDER);
+        List<Order.Reading> readings = IntStream.range(0, end)
+                .mapToObj(index ->
+                        new Order.Reading(owners.get(index % owners.size()).number(), unread.get(index)))
                 .toList();
         parts.waves()
                 .send(
                         owners,
                         new Order.Load(readings, patience),
                         _ -> poller.settle(status -> {
-                            if (end < from.files().size()) {
-                                restore(from, end, patience);
+                            if (end < unread.size()) {
+                                restore(from, unread.subList(end, unread.size()), patience);
                                 return;
                             }
                             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");

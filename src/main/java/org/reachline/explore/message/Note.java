@@ -30,7 +30,7 @@ public sealed interface Note {
      * @param log the files that its later checkpoints will have too
      * @param snapshot the files of this checkpoint alone
      */
-    record Saved(int checkpoint, List<StoredFile> log, List<StoredFile> snapshot) implements Note {}
+    record Saved(int checkpoint, List<FileRange> log, List<FileRange> snapshot) implements Note {}
 
     /** A worker's part of a checkpoint could not be made durable. */
     record NotSaved(int checkpoint, String cause) implements Note {}

@@ -3,8 +3,8 @@ package org.reachline.explore.worker;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.StoredFile;
 import org.reachline.transport.Peer;
 
 /**
@@ -56,7 +56,7 @@ final class CheckpointWriter {
         return false;
     }
 
-    private void secureSnapshot(List<StoredFile> logged) {
+    private void secureSnapshot(List<FileRange> logged) {
         snapshot.secure(
                 snapshot.size(),
                 copyTargets,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Batch;
-import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.message.FileRange;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 
@@ -22,7 +22,7 @@ final class FileSeries {
     private final Session session;
     private final Actor worker;
     private final String prefix;
-    private final List<StoredFile> secured = new ArrayList<>();
+    private final List<FileRange> secured = new ArrayList<>();
     private int begun;
     private int writing;
     private @Nullable Throwable failure;
@@ -57,20 +57,23 @@ final class FileSeries {
         }
     }
 
-    /** Syncs and copies the first {@code count} files, which are written, one at a time. Then it gives them. */
-    void secure(int count, List<Peer> copyTargets, Consumer<List<StoredFile>> then, Consumer<Throwable> onFailure) {
+    /**
+     * Syncs and copies the first {@code count} files, which are written, one at a time. Then it gives all that are secured,
+     * which are more only if a later checkpoint has replaced the caller's.
+     */
+    void secure(int count, List<Peer> copyTargets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
         if (failure != null) {
             onFailure.accept(failure);
-        } else if (secured.size() >= count) {
-            then.accept(List.copyOf(secured.subList(0, count)));
+        } else if (FileRange.countOf(secured) >= count) {
+            then.accept(List.copyOf(secured));
         } else {
-            int next = secured.size();
+            int next = FileRange.countOf(secured);
             worker.await(
                     session.files().secure(prefix + next, copyTargets),
                     holders -> {
                         // A checkpoint that was given up may still be securing the same files.
-                        if (secured.size() == next) {
-                            secured.add(new StoredFile(prefix + next, holders));
+                        if (FileRange.countOf(secured) == next) {
+                            FileRange.append(secured, prefix, holders);
                         }
                         secure(count, copyTargets, then, onFailure);
                     },
@@ -80,7 +83,7 @@ final class FileSeries {
 
     /** Deletes the files that no checkpoint can have. */
     void deleteUnsecured() {
-        for (int number = secured.size(); number < begun; number++) {
+        for (int number = FileRange.countOf(secured); number < begun; number++) {
             session.files()
                     .delete(prefix + number, List.of(session.environment().self()));
         }

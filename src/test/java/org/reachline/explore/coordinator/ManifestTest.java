@@ -2,27 +2,37 @@ package org.reachline.explore.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
 
 class ManifestTest {
     @Test
-    void halfAMillionFilesFitIntoOneMessage() {
+    void halfAMillionFilesAreListedAsAFewRanges() {
         List<Peer> peers = IntStream.range(0, 400)
                 .mapToObj(index -> new Peer("node-" + index, "10.0.1." + index, 7400, "machine-" + index))
                 .toList();
-        List<StoredFile> files = IntStream.range(0, 500_000)
-                .mapToObj(index -> new StoredFile(
-                        CheckpointId.logPrefix(7, index / 1250) + index % 1250,
-                        List.of(peers.get(index / 1250), peers.get((index / 1250 + 1) % 400))))
-                .toList();
-        byte[] bytes = Manifest.empty(new byte[0]).withFiles(files, List.of()).toBytes();
-        assertThat(bytes.length).isLessThan(Transport.MAX_PAYLOAD_BYTES / 16);
+        List<FileRange> ranges = new ArrayList<>();
+        List<StoredFile> files = new ArrayList<>();
+        for (int worker = 0; worker < peers.size(); worker++) {
+            List<FileRange> log = new ArrayList<>();
+            String prefix = CheckpointId.logPrefix(7, worker);
+            for (int number = 0; number < 1_250; number++) {
+                // Each worker's copies go to another node after a while.
+                List<Peer> holders = List.of(peers.get(worker), peers.get((worker + 1 + number / 1_000) % 400));
+                FileRange.append(log, prefix, holders);
+                files.add(new StoredFile(prefix + number, holders));
+            }
+            ranges.addAll(log);
+        }
+        byte[] bytes = Manifest.empty(new byte[0]).withFiles(ranges, List.of()).toBytes();
+        assertThat(ranges).hasSize(800);
+        assertThat(bytes.length).isLessThan(32 << 10);
         assertThat(Manifest.read(bytes).files()).isEqualTo(files);
     }
 }

@@ -82,11 +82,17 @@ final class SimulatedCatalog {
         Map<String, List<String>> files = new HashMap<>();
         files.put(manifest, pointer.get("holders").findValuesAsText("name"));
         JsonNode content = Cbor.read(Zstd.decompress(everWritten.get(manifest)), JsonNode.class);
-        if (content.get("states").asLong() > 0 && content.get("files").isEmpty()) {
+        if (content.get("states").asLong() > 0 && content.get("ranges").isEmpty()) {
             world.breaches.add("a checkpoint was committed without the states that it counts");
         }
-        for (JsonNode file : content.get("files")) {
-            files.put(file.get("name").asText(), file.get("holders").findValuesAsText("name"));
+        for (JsonNode range : content.get("ranges")) {
+            for (int number = range.get("first").asInt();
+                    number < range.get("end").asInt();
+                    number++) {
+                files.put(
+                        range.get("prefix").asText() + number,
+                        range.get("holders").findValuesAsText("name"));
+            }
         }
         files.keySet().forEach(this::requireDurable);
         return files;

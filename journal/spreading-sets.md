@@ -72,6 +72,9 @@ One owner alone still waits for full rest: the third rule cost it up to a quarte
 The controller has 12,800 rounds of 7 ms, and lost on every group from 2 to 16. So a search stays alone until its rounds suit 9 owners, and
 then takes the square root of its work.
 
+The same rule suits the threads of one machine. Spreading from 2 owners on gained up to 14% on large plants with 4 and 16 threads, and 23% on one run of a dairy, but took a scanned controller
+from 6.0 to 9.2 s. Also asking for an eighth of the work took it to 15 s, and a bottling line from 4.0 to 17 s. These are single runs at 5140e70.
+
 Rebalancing whenever it promised 15% moved shards every 1 to 3 s, for 0.2 to 0.6 s each, and the new owners had to compute their
 images again. Never rebalancing left a slow machine to set the pace. Moves are now further apart as the search grows older.
 

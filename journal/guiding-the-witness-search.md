@@ -45,7 +45,7 @@ weight but 151,000 with a weight of 4, which looked like chance, and was left ou
 
 ## Goals behind a drift of clocks
 
-On 400 machines, two revisions of a transfer line with a miswired `blocked` input (night of seed 14, `r150` and `r172`) were
+On 400 machines, two revisions of a transfer line with a miswired `blocked` input (night of seed 14, `r150` and most likely `r172`) were
 counted in about 70 s, and then traced on one core for 41 s and over 50 s. I first suspected their deadlock, which takes 2 s.
 It was the invariant that not all buffers are full, which one thread's count of `r150` meets only after 58 s of 69. The line comes
 within one token of it early. The last token takes dozens of cycles through the same markings, while the clocks drift.

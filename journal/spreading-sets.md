@@ -89,6 +89,13 @@ images again. Never rebalancing left a slow machine to set the pace. Moves are n
 
 ## What is missed
 
-One exploration gains 2 to 2.5 times, from 15 to 35 machines, where 8 times was the aim. Three losses multiply. Owners do 1.5 times the work, since they share no
+A pallet loop gains 3 times from 16 machines, where 8 times was the aim. The transfer line gained 2 times until one owner alone became twice as
+fast ([large sets](large-sets.md)), and now gains 1.2. On 64 machines the two lines of the problem take 23 and 51 s. Three losses multiply. Owners do 1.5 times the work, since they share no
 nodes and no memos. Writing and reading sets adds half of that again. And a round's work lies in a few large sets, so that its
 busiest owner does 1.7 times the mean on 10 machines, and more on more. Splitting one marking's set between owners was not tried.
+
+Pricing a move at 1 s in the allocator, and not 0.4 s, gave one night of 39 s against 43 to 46 s. It also slowed a group's first growth, and one run
+shows little, so it was undone.
+
+A bottling line has 300,000 rounds of about a dozen moves each for 1e8 states. No order that we know spreads it, and a night that edits one of 7e9 states
+waits for a single core.

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -158,6 +160,12 @@ final class TestGroup implements AutoCloseable {
                             Files.isRegularFile(file) && !file.toString().contains("set-aside"))
                     .sorted()
                     .toList();
+        } catch (UncheckedIOException failure) {
+            if (failure.getCause() instanceof NoSuchFileException) {
+                // A running member has purged a part of its log meanwhile.
+                return files(name);
+            }
+            throw failure;
         }
     }
 

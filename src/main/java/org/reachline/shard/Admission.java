@@ -33,7 +33,8 @@ public final class Admission {
     public boolean admitsAfter(RoundWork work) {
         total = total.plus(work);
         admittedWork = Math.max(admittedWork, work.first());
-        boolean admits = repeatsLittle(total) || work.repeated() <= Math.max(LEAST_WORK, EBB * admittedWork);
+        boolean admits =
+                repeatsLittle(total) || work.repeated() <= LEAST_WORK || hasEbbed(work.repeated(), admittedWork);
         admittedWork = admits ? 0 : admittedWork;
         return admits;
     }

@@ -126,7 +126,7 @@ final class Exchange implements Shards.Outlet {
 
     /** Turns some outgoing states into batches, and returns false if there are none or the credit is spent. */
     boolean pack() {
-        boolean possible = creditBytes > 0 && shards.hasOutgoing();
+        boolean possible = canPack();
         if (possible) {
             shards.drain(this);
         }
@@ -135,7 +135,7 @@ final class Exchange implements Shards.Outlet {
 
     /** Sends a burst if one is due, and returns the nanoseconds until the next is. */
     long sendIfDue(boolean busy, boolean urgent) {
-        boolean own = creditBytes > 0 && shards.hasOutgoing();
+        boolean own = canPack();
         if (!own && byNextHop.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -173,6 +173,10 @@ final class Exchange implements Shards.Outlet {
     @Override
     public boolean keepsOrder() {
         return inRounds;
+    }
+
+    private boolean canPack() {
+        return creditBytes > 0 && shards.hasOutgoing();
     }
 
     private void route(Batch batch) {

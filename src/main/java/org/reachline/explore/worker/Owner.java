@@ -115,9 +115,13 @@ final class Owner implements AutoCloseable {
     /** Turns to another activity. */
     private void spend(Activity next) {
         if (next != activity) {
-            time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == Order.Phase.EXPAND);
+            chargeTime();
             activity = next;
         }
+    }
+
+    private void chargeTime() {
+        time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == Order.Phase.EXPAND);
     }
 
     /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
@@ -187,7 +191,7 @@ final class Owner implements AutoCloseable {
     }
 
     Status status(long networkBytes) {
-        time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == Order.Phase.EXPAND);
+        chargeTime();
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
         boolean unsettled = shards.hasOutgoing()
                 || !shards.settled()

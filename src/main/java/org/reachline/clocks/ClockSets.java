@@ -270,14 +270,17 @@ public final class ClockSets {
         void update(IntUnaryOperator keep);
     }
 
-    /** A collection visits every root, so it waits until there may be more garbage than that, or than half of the free memory. */
-    public boolean wantsCollection(long roots) {
-        long words = store.old.usedWords();
-        if (words < liveWords + liveWords / 4 + LEAST_WORDS_IF_SHORT) {
-            return false;
+    /**
+     * Returns how much garbage there may be, where 1 is enough for a collection. That visits every root, so it waits for more
+     * garbage than that. More than half of the free memory counts as infinite.
+     */
+    public double garbage(long roots) {
+        long added = store.old.usedWords() - liveWords;
+        if (added < liveWords / 4 + LEAST_WORDS_IF_SHORT) {
+            return 0;
         }
-        return words > Math.max(LEAST_WORDS_TO_COLLECT, GROWTH_BEFORE_COLLECTION * liveWords) + roots
-                || memory.roomBytes() < 2 * (words - liveWords) * Long.BYTES;
+        long enough = Math.max(LEAST_WORDS_TO_COLLECT, GROWTH_BEFORE_COLLECTION * liveWords) + roots - liveWords;
+        return memory.roomBytes() < 2 * added * Long.BYTES ? Double.POSITIVE_INFINITY : (double) added / enough;
     }
 
     /** Frees all sets but the roots, which are updated several times. */

@@ -57,6 +57,14 @@ public interface Shards extends AutoCloseable {
         return RoundWork.NONE;
     }
 
+    /** Whether it is time for {@link #collectGarbage}. An owner that works in rounds collects by itself only if it must. */
+    default boolean hasMuchGarbage() {
+        return false;
+    }
+
+    /** Frees its garbage unless there is little. It may look at every state. */
+    default void collectGarbage() {}
+
     /** Does some of the work that must precede a cut, other than sending, and returns false if there was none. */
     default boolean settle() {
         return false;

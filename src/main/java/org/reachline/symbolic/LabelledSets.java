@@ -174,11 +174,16 @@ public final class LabelledSets {
 
     /** Frees garbage if there is enough, and tells whether interned sets have moved. There are about so many roots. */
     public boolean collectIfDue(long rootCount, ClockSets.Roots roots) {
+        return collectIfOver(1, rootCount, roots);
+    }
+
+    /** Does the same once the {@link ClockSets#garbage} is more than some, or memory is short. */
+    public boolean collectIfOver(double garbage, long rootCount, ClockSets.Roots roots) {
         sets.tidy();
         images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * rootCount));
         pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * rootCount));
         counts.adapt(SMALL_MEMO_BYTES);
-        if (!sets.wantsCollection(rootCount) && !memosCrowdMemory()) {
+        if (sets.garbage(rootCount) <= garbage && !memosCrowdMemory()) {
             return false;
         }
         collect(roots);

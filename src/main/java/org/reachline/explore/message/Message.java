@@ -16,8 +16,16 @@ public sealed interface Message {
     /** The answer to a wave. */
     record Report(int wave, Status status) implements Message {}
 
-    /** Batches that share their next hop. With {@code stageEnd}, they are the last that take it in a round. */
-    record Bundle(int epoch, List<Batch> batches, @Nullable StageEnd stageEnd) implements Message {}
+    /**
+     * Batches that share their next hop. With {@code stageEnd}, they are the last that take it in their round.
+     *
+     * @param round counts from 1 in each epoch, and is 0 for batches that are sent outside any round
+     */
+    record Bundle(
+            int epoch,
+            int round,
+            List<Batch> batches,
+            @Nullable StageEnd stageEnd) implements Message {}
 
     /**
      * Ends the attempt.

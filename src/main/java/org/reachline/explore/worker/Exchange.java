@@ -145,16 +145,16 @@ final class Exchange implements Shards.Outlet {
         }
         pack();
         burstCostNanos = 0;
-        byNextHop.forEach((hop, batches) -> send(owners.get(hop), batches, null));
+        byNextHop.forEach((hop, batches) -> send(owners.get(hop), 0, batches, null));
         byNextHop.clear();
         lastBurstNanos = session.nanoTime();
         return 0;
     }
 
     /** Sends what waits for some hops, and tells each of them that a stage has ended. */
-    void endStage(int[] targets, StageEnd end) {
+    void endStage(int[] targets, int round, StageEnd end) {
         for (int hop : targets) {
-            send(owners.get(hop), Objects.requireNonNullElse(byNextHop.remove(hop), List.of()), end);
+            send(owners.get(hop), round, Objects.requireNonNullElse(byNextHop.remove(hop), List.of()), end);
         }
     }
 
@@ -186,7 +186,7 @@ final class Exchange implements Shards.Outlet {
                 .add(batch);
     }
 
-    private void send(Seat hop, List<Batch> batches, @Nullable StageEnd stageEnd) {
+    private void send(Seat hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {
         burstCostNanos += session.isLocal(hop)
                 ? NANOS_PER_THREAD
                 : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
@@ -195,11 +195,11 @@ final class Exchange implements Shards.Outlet {
         for (int end = 1; end < batches.size(); end++) {
             bytes += batches.get(end - 1).content().length;
             if (bytes >= FULL_BUNDLE_BYTES) {
-                network.accept(hop, new Message.Bundle(epoch, batches.subList(from, end), null));
+                network.accept(hop, new Message.Bundle(epoch, round, batches.subList(from, end), null));
                 from = end;
                 bytes = 0;
             }
         }
-        network.accept(hop, new Message.Bundle(epoch, batches.subList(from, batches.size()), stageEnd));
+        network.accept(hop, new Message.Bundle(epoch, round, batches.subList(from, batches.size()), stageEnd));
     }
 }

@@ -85,9 +85,10 @@ final class Owner implements AutoCloseable {
 
     void accept(Message.Bundle bundle) {
         if (exchange != null && exchange.epoch() == bundle.epoch()) {
-            exchange.accept(bundle.batches());
-            if (rounds != null && bundle.stageEnd() != null) {
-                rounds.accept(bundle.stageEnd());
+            if (rounds != null) {
+                rounds.accept(bundle);
+            } else {
+                exchange.accept(bundle.batches());
             }
         } else if (exchange == null || bundle.epoch() > exchange.epoch()) {
             early.add(bundle);
@@ -101,7 +102,10 @@ final class Owner implements AutoCloseable {
         }
         spend(Activity.BATCHES);
         long restNanos;
-        if (rounds != null && phase == Order.Phase.EXPAND) {
+        if (rounds != null && !rounds.isRunning() && phase == Order.Phase.EXPAND) {
+            rounds.begin(session.nanoTime());
+        }
+        if (rounds != null && rounds.isRunning()) {
             restNanos = keepInStep(rounds, exchange);
         } else {
             boolean busy = work(exchange);
@@ -126,11 +130,12 @@ final class Owner implements AutoCloseable {
 
     /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
     private long keepInStep(Rounds step, Exchange batches) {
+        boolean toldToHold = phase != Order.Phase.EXPAND;
         if (step.isExpanding()) {
             boolean more = shards.outgoingIsLarge() ? batches.pack() : expand();
             spend(Activity.BATCHES);
             if (!more || step.isOverdue(session.nanoTime())) {
-                step.endExpanding(session.nanoTime());
+                step.endExpanding(toldToHold, session.nanoTime());
             }
             return 0;
         }
@@ -139,7 +144,7 @@ final class Owner implements AutoCloseable {
             return 0;
         }
         if (restNanos == 0) {
-            step.begin(session.nanoTime());
+            step.end(toldToHold, session.nanoTime());
         }
         return restNanos;
     }
@@ -195,6 +200,7 @@ final class Owner implements AutoCloseable {
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
         boolean unsettled = shards.hasOutgoing()
                 || !shards.settled()
+                || (rounds != null && rounds.isRunning() && phase != Order.Phase.EXPAND)
                 || (reader != null && !reader.finished())
                 || (writer != null && writer.holding());
         Status status = new Status(

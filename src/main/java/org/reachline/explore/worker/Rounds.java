@@ -1,24 +1,31 @@
 package org.reachline.explore.worker;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.reachline.explore.message.Message;
+import org.reachline.explore.message.RoundSummary;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.shard.Admission;
-import org.reachline.shard.RoundWork;
 import org.reachline.shard.Shards;
 
 /**
  * Keeps one owner in step with all others, during one epoch. Used by that worker's thread.
  *
  * <p>In a round an owner expands what is pending. It then sends each stage of its {@link Hops} in turn, and waits to hear
- * from those that send it that stage. After the last it has all of the round's batches, and knows the most work that any
- * owner did. So all decide alike on the next {@link Admission}. Rounds affect the order of the search, and never its result.
+ * from those that send it that stage. After the last it has all of the round's batches, and its {@link RoundSummary}. Rounds
+ * affect the order of the search, and never its result.
+ *
+ * <p>Two things would cost the whole group what they cost one owner. A pause of one holds all up, so all collect their
+ * garbage in the same round. And states that get a round ahead stay ahead, so that each later marking is expanded once for
+ * them and once for the rest. So a round's batches wait for that round, and all owners hold after the same one.
  */
 final class Rounds {
-    /** No owner expands for longer in one round, since its mail waits meanwhile. */
-    private static final long LONGEST_WORK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** No owner expands for longer in one round, since its mail and any cut wait meanwhile. */
+    private static final long LONGEST_WORK_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** The end of a stage may be lost, or its sender paused. */
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int EXPANDING = -1;
 
@@ -27,39 +34,50 @@ final class Rounds {
     private final int self;
     private final int[][] targets;
     private final int[][] sources;
-    private final Admission admission;
+    private final Admission admission = new Admission();
 
     /** By owner: the last round that it has ended towards this one. */
     private final int[] heard;
 
-    /** The most work that is known of this round and of the next, by their parity. */
-    private final RoundWork[] mostWork = {RoundWork.NONE, RoundWork.NONE};
+    /** The bundles of later rounds. */
+    private List<Message.Bundle> ahead = new ArrayList<>();
 
-    private int round;
+    private RoundSummary summary = RoundSummary.NONE;
+    private RoundSummary lastSummary = RoundSummary.NONE;
+    private boolean running;
+    private int round = 1;
     private int stage;
     private long sinceNanos;
 
-    /** It begins as if a round had just ended. */
     Rounds(Shards shards, Exchange exchange, int self) {
         this.shards = shards;
         this.exchange = exchange;
         this.self = self;
-        stage = exchange.hops.stages();
-        targets = new int[stage][];
-        sources = new int[stage][];
-        for (int index = 0; index < stage; index++) {
+        targets = new int[exchange.hops.stages()][];
+        sources = new int[targets.length][];
+        for (int index = 0; index < targets.length; index++) {
             targets[index] = exchange.hops.targets(index);
             sources[index] = exchange.hops.sources(index);
         }
-        admission = new Admission();
         heard = new int[exchange.owners().size()];
     }
 
-    void accept(StageEnd end) {
-        heard[end.owner()] = Math.max(heard[end.owner()], end.round());
-        if (end.round() >= round) {
-            mostWork[end.round() & 1] = mostWork[end.round() & 1].max(end.mostWork());
+    void accept(Message.Bundle bundle) {
+        if (running && bundle.round() > round) {
+            ahead.add(bundle);
+            return;
         }
+        exchange.accept(bundle.batches());
+        StageEnd end = bundle.stageEnd();
+        if (end != null) {
+            heard[end.owner()] = Math.max(heard[end.owner()], bundle.round());
+            summary = bundle.round() >= round ? summary.and(end.summary()) : summary;
+        }
+    }
+
+    /** Whether a round has begun and not ended. */
+    boolean isRunning() {
+        return running;
     }
 
     boolean isExpanding() {
@@ -70,9 +88,20 @@ final class Rounds {
         return nowNanos - sinceNanos >= LONGEST_WORK_NANOS;
     }
 
+    /** No round is running. */
+    void begin(long nowNanos) {
+        if (lastSummary.collect()) {
+            shards.collectGarbage();
+        }
+        shards.beginRound(admission.admitsAfter(lastSummary.mostWork()));
+        running = true;
+        stage = EXPANDING;
+        sinceNanos = nowNanos;
+    }
+
     /** Sends what there is credit for. What is left goes in a later round. */
-    void endExpanding(long nowNanos) {
-        mostWork[round & 1] = mostWork[round & 1].max(shards.roundWork());
+    void endExpanding(boolean toldToHold, long nowNanos) {
+        summary = summary.and(new RoundSummary(shards.roundWork(), shards.hasMuchGarbage(), toldToHold));
         while (exchange.pack()) {
             // Each call packs some.
         }
@@ -91,12 +120,18 @@ final class Rounds {
         return 0;
     }
 
-    /** The last round has ended, and its batches have been taken in. */
-    void begin(long nowNanos) {
-        shards.beginRound(admission.admitsAfter(mostWork[round & 1]));
-        mostWork[round++ & 1] = RoundWork.NONE;
-        stage = EXPANDING;
-        sinceNanos = nowNanos;
+    /** The round's batches have been taken in. The next begins unless this owner and the summary both say to hold. */
+    void end(boolean toldToHold, long nowNanos) {
+        lastSummary = summary;
+        summary = RoundSummary.NONE;
+        round++;
+        running = false;
+        if (!toldToHold || !lastSummary.hold()) {
+            begin(nowNanos);
+        }
+        List<Message.Bundle> waiting = ahead;
+        ahead = new ArrayList<>();
+        waiting.forEach(this::accept);
     }
 
     private boolean hasHeardAll() {
@@ -111,7 +146,7 @@ final class Rounds {
     private void nextStage(long nowNanos) {
         sinceNanos = nowNanos;
         if (++stage < targets.length) {
-            exchange.endStage(targets[stage], new StageEnd(self, round, mostWork[round & 1]));
+            exchange.endStage(targets[stage], round, new StageEnd(self, summary));
         }
     }
 }

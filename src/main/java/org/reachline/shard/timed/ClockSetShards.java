@@ -38,6 +38,11 @@ final class ClockSetShards implements MemoryShards {
     /** Cheap visits are made many at once, so that their waits for memory overlap. */
     private static final long WORK_AT_ONCE = 5_000;
 
+    // In rounds, the garbage at which an owner joins a collection, asks for one, and makes one by itself.
+    private static final double GARBAGE_TO_JOIN = 0.4;
+    private static final double GARBAGE_TO_ASK = 1.5;
+    private static final double GARBAGE_TO_GO_ALONE = 6;
+
     private final Portions portions;
     private final MemoryAccount memory;
     private final SetGraph graph;
@@ -56,6 +61,7 @@ final class ClockSetShards implements MemoryShards {
     private final IntArrayList firstVisits = new IntArrayList();
     private final ClockSets.Roots roots;
     private int atOnce = 1;
+    private boolean inRounds;
     private @Nullable StoreCursor uncounted;
 
     /** Closing it closes the account. */
@@ -81,6 +87,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void assign(ShardMap map, int self) {
+        inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
     }
@@ -126,7 +133,18 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void beginRound(boolean admit) {
+        inRounds = true;
         store.frontier.beginRound(admit);
+    }
+
+    @Override
+    public boolean hasMuchGarbage() {
+        return diagrams.garbage(store.size()) > GARBAGE_TO_ASK;
+    }
+
+    @Override
+    public void collectGarbage() {
+        collectIfOver(GARBAGE_TO_JOIN);
     }
 
     /** Returns the work. */
@@ -169,7 +187,11 @@ final class ClockSetShards implements MemoryShards {
     }
 
     private void collectIfDue() {
-        graph.sets().collectIfDue(store.size(), roots);
+        collectIfOver(inRounds ? GARBAGE_TO_GO_ALONE : 1);
+    }
+
+    private void collectIfOver(double garbage) {
+        graph.sets().collectIfOver(garbage, store.size(), roots);
     }
 
     @Override

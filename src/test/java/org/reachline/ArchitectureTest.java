@@ -27,6 +27,7 @@ class ArchitectureTest {
             "store",
             "catalog",
             "interpreter",
+            "property",
             "language",
             "warning",
             "canonical",

@@ -23,11 +23,13 @@ import org.reachline.task.Witness;
  */
 public final class CanonicalTask {
     private final Model model;
+    private final int firstEntry;
     private final TaskOrder order;
     private final byte[] bytes;
 
     private CanonicalTask(Task task) {
         model = task.model();
+        firstEntry = task.entries().getFirst();
         order = TaskGraph.order(task);
         bytes = TaskWriter.write(task, order);
     }
@@ -58,7 +60,10 @@ public final class CanonicalTask {
                 outcome.complete(),
                 shares,
                 outcome.witnesses().stream().map(this::restore).toList(),
-                outcome.work());
+                outcome.work(),
+                outcome.verdicts().stream()
+                        .map(verdict -> verdict.mapMoves(moves -> restore(firstEntry, moves)))
+                        .toList());
     }
 
     /** Returns the index that an original configuration has in the decoded task. */
@@ -101,9 +106,14 @@ public final class CanonicalTask {
             return Witness.untraced(restore(witness.goal()), witness.path());
         }
         int entry = order.configurations().original(witness.entry());
-        int current = entry;
+        return new Witness(restore(witness.goal()), entry, restore(entry, witness.moves()), witness.path());
+    }
+
+    /** Takes moves of the decoded task that start in an original configuration. */
+    private List<Move> restore(int start, List<Move> decoded) {
+        int current = start;
         List<Move> moves = new ArrayList<>();
-        for (Move move : witness.moves()) {
+        for (Move move : decoded) {
             switch (move) {
                 case Move.Fire fire ->
                     moves.add(new Move.Fire(fire.delay(), restoreTransitions(current, fire.transitions())));
@@ -114,7 +124,7 @@ public final class CanonicalTask {
                 }
             }
         }
-        return new Witness(restore(witness.goal()), entry, moves, witness.path());
+        return moves;
     }
 
     private Goal restore(Goal goal) {

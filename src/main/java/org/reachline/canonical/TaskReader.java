@@ -2,8 +2,10 @@ package org.reachline.canonical;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
@@ -45,11 +47,13 @@ final class TaskReader {
         Rules rules = new Rules(TaskWriter.FIRINGS.get(in.readInt()), TaskWriter.TIMINGS.get(in.readInt()));
         boolean seeksStandstill = in.readFlag();
         List<Integer> entries = readIndexes();
-        return new Task(
-                new Model(
-                        in.readList(this::readConfiguration), in.readList(this::readSwitch), rules, entries.getFirst()),
-                entries,
-                seeksStandstill);
+        Model model = new Model(
+                in.readList(this::readConfiguration), in.readList(this::readSwitch), rules, entries.getFirst());
+        List<Claim> claims = new ArrayList<>();
+        while (!in.atEnd()) {
+            claims.add(ClaimFormat.read(in));
+        }
+        return new Task(model, entries, seeksStandstill, claims);
     }
 
     private Configuration readConfiguration() {
@@ -60,7 +64,7 @@ final class TaskReader {
                 in.readList(() -> new Place(Placeholder.PLACE.of(configuration, places++), in.readInt())),
                 in.readList(this::readTransition),
                 in.readList(() -> new Invariant(
-                        Placeholder.INVARIANT.of(configuration, invariants++), readFormula(), Location.NONE)),
+                        Placeholder.INVARIANT.of(configuration, invariants++), readFormula(in), Location.NONE)),
                 in.readList(this::readInstance),
                 Location.NONE);
     }
@@ -92,7 +96,7 @@ final class TaskReader {
                 Placeholder.SWITCH.of(0, switches++),
                 in.readInt(),
                 readIndexOr(Switch.OUTSIDE),
-                readFormula(),
+                readFormula(in),
                 in.readList(() -> new Switch.KeptPlace(in.readInt(), in.readInt(), in.readFlag())),
                 false,
                 in.readFlag(),
@@ -100,24 +104,24 @@ final class TaskReader {
                 Location.NONE);
     }
 
-    private Formula readFormula() {
+    static Formula readFormula(NumberReader in) {
         int kind = in.readInt();
         return switch (kind) {
-            case TaskWriter.NOT -> new Formula.Not(readFormula());
-            case TaskWriter.AND -> new Formula.And(in.readList(this::readFormula));
-            case TaskWriter.OR -> new Formula.Or(in.readList(this::readFormula));
+            case TaskWriter.NOT -> new Formula.Not(readFormula(in));
+            case TaskWriter.AND -> new Formula.And(in.readList(() -> readFormula(in)));
+            case TaskWriter.OR -> new Formula.Or(in.readList(() -> readFormula(in)));
             case TaskWriter.COMPARISON -> {
                 Formula.Relation relation = TaskWriter.RELATIONS.get(in.readInt());
-                List<Formula.Sum> sides = in.readList(this::readSum);
+                List<Formula.Sum> sides = in.readList(() -> readSum(in));
                 yield new Formula.Comparison(sides.getFirst(), relation, sides.getLast());
             }
             default -> throw new IllegalArgumentException("a formula of the unknown kind " + kind);
         };
     }
 
-    private Formula.Sum readSum() {
+    static Formula.Sum readSum(NumberReader in) {
         long constant = in.readLong();
-        return new Formula.Sum(readIndexes(), constant);
+        return new Formula.Sum(in.readList(in::readInt), constant);
     }
 
     private long readLatest() {

@@ -50,6 +50,7 @@ final class TaskWriter {
         }
         out.write(model.switches().size());
         order.switches().reorder(model.switches()).forEach(change -> writeSwitch(change, order, out));
+        task.claims().forEach(claim -> ClaimFormat.write(claim, order, out));
         return out.toBytes();
     }
 
@@ -123,7 +124,7 @@ final class TaskWriter {
         out.write(change.urgent()).write(change.deadEnd());
     }
 
-    private static void writeFormula(Formula formula, Permutation places, NumberWriter out) {
+    static void writeFormula(Formula formula, Permutation places, NumberWriter out) {
         BiConsumer<Formula, NumberWriter> writeOperand = (operand, part) -> writeFormula(operand, places, part);
         switch (formula) {
             case Formula.Not not -> writeOperand.accept(not.operand(), out.write(NOT));
@@ -134,8 +135,7 @@ final class TaskWriter {
     }
 
     private static void writeComparison(Formula.Comparison comparison, Permutation places, NumberWriter out) {
-        BiConsumer<Formula.Sum, NumberWriter> writeSum =
-                (sum, part) -> part.write(sum.constant()).writeList(sorted(sum.places(), places));
+        BiConsumer<Formula.Sum, NumberWriter> writeSum = (sum, part) -> writeSum(sum, places, part);
         List<Formula.Sum> sides = List.of(comparison.left(), comparison.right());
         out.write(code(comparison.relation()));
         if (commutes(comparison.relation())) {
@@ -146,7 +146,11 @@ final class TaskWriter {
         }
     }
 
-    private static int[] sorted(List<Integer> items, Permutation permutation) {
+    static void writeSum(Formula.Sum sum, Permutation places, NumberWriter out) {
+        out.write(sum.constant()).writeList(sorted(sum.places(), places));
+    }
+
+    static int[] sorted(List<Integer> items, Permutation permutation) {
         int[] canonicals = new int[items.size()];
         Arrays.setAll(canonicals, index -> permutation.canonical(items.get(index)));
         Arrays.sort(canonicals);

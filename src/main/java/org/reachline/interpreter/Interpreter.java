@@ -106,6 +106,18 @@ public final class Interpreter {
         return found.stream().findFirst();
     }
 
+    /**
+     * Returns each open switch after the longest wait, if an edge gives its target after a shorter one. So these are no
+     * edges, but they tell how long a path can take. A state at rest has none.
+     */
+    public List<Edge> lateSwitches(State state) {
+        long wait = longestWait(state);
+        return switchesFrom.get(state.configuration()).stream()
+                .filter(index -> wait != Window.NEVER && isOpen(state, index) && wait > timeToSettle(state, index))
+                .map(index -> new Edge(new Move.Reconfigure(wait, index), reconfigure(state, wait, index)))
+                .toList();
+    }
+
     private NavigableSet<Long> bounds(State state) {
         Net net = net(state);
         NavigableSet<Long> bounds = new TreeSet<>(List.of(0L, lastMoment(state)));

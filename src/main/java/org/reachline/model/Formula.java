@@ -1,9 +1,11 @@
 package org.reachline.model;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A condition on the marking of one configuration. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Formula {
     /** Returns the formula that holds in every marking. */
     static Formula always() {

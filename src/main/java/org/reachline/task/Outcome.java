@@ -1,23 +1,43 @@
 package org.reachline.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
  * The answer to a task: a share for each configuration and a witness for each reachable goal. A run that was told to
  * stop at its first deadlock or violation, and did, is not {@code complete}: it has that witness and no shares.
+ *
+ * @param verdicts one for each of the task's claims, if the outcome is complete
  */
-public record Outcome(boolean complete, List<Share> shares, List<Witness> witnesses, Work work) {
+public record Outcome(
+        boolean complete,
+        List<Share> shares,
+        List<Witness> witnesses,
+        Work work,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Verdict> verdicts) {
     public Outcome {
         witnesses = Witness.withinLimit(witnesses);
     }
 
+    public Outcome(boolean complete, List<Share> shares, List<Witness> witnesses, Work work) {
+        this(complete, shares, witnesses, work, List.of());
+    }
+
     /** Whether no run with more memory or time could improve on it, so that it may be stored. */
     public boolean definitive() {
-        return complete && witnesses.stream().noneMatch(witness -> witness.path() == Witness.Path.NOT_FOUND);
+        return complete
+                && witnesses.stream().noneMatch(witness -> witness.path() == Witness.Path.NOT_FOUND)
+                && verdicts.stream()
+                        .map(Verdict::trace)
+                        .noneMatch(trace -> trace != null && trace.path() == Witness.Path.NOT_FOUND);
     }
 
     /** Returns the same counts and witnesses with another account of the work. */
     public Outcome withWork(Work other) {
-        return new Outcome(complete, shares, witnesses, other);
+        return new Outcome(complete, shares, witnesses, other, verdicts);
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.task;
 
 import java.util.List;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 
 /**
@@ -8,10 +9,16 @@ import org.reachline.model.Model;
  * model lead {@link Switch#OUTSIDE}. Engines ignore names, locations and the model's initial configuration.
  *
  * @param seeksStandstill whether the answer must tell of a {@link Goal.Kind#STANDSTILL}
+ * @param claims each needs a {@link Verdict}; a task that has any has one entry, and no switch that leads outside
  */
-public record Task(Model model, List<Integer> entries, boolean seeksStandstill) {
+public record Task(Model model, List<Integer> entries, boolean seeksStandstill, List<Claim> claims) {
     public Task {
         entries = List.copyOf(entries);
+        claims = List.copyOf(claims);
+    }
+
+    public Task(Model model, List<Integer> entries, boolean seeksStandstill) {
+        this(model, entries, seeksStandstill, List.of());
     }
 
     public Task(Model model, List<Integer> entries) {

@@ -1,9 +1,13 @@
 package org.reachline.task;
 
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
+import java.math.BigInteger;
 import java.util.List;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
+import org.reachline.model.Move;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
@@ -47,18 +51,38 @@ public record TimeScale(long unit) {
         return new Task(
                 new Model(configurations, model.switches(), model.rules(), model.initial()),
                 task.entries(),
-                task.seeksStandstill());
+                task.seeksStandstill(),
+                task.claims().stream().map(this::shrink).toList());
     }
 
     /** Turns a witness of the shrunk task into one of the task. */
     public Witness stretch(Witness witness) {
-        return new Witness(
-                witness.goal(),
-                witness.entry(),
-                witness.moves().stream()
-                        .map(move -> move.withDelay(move.delay() * unit))
-                        .toList(),
-                witness.path());
+        return new Witness(witness.goal(), witness.entry(), stretch(witness.moves()), witness.path());
+    }
+
+    /** Turns the verdicts of the shrunk task into those of the task, which has these claims. */
+    public List<Verdict> stretch(List<Claim> claims, List<Verdict> verdicts) {
+        return Streams.zip(claims.stream(), verdicts.stream(), (claim, verdict) -> {
+                    BigInteger value = verdict.value();
+                    return new Verdict(
+                                    verdict.holds(),
+                                    value != null && claim instanceof Claim.LeadsTo
+                                            ? value.multiply(BigInteger.valueOf(unit))
+                                            : value,
+                                    verdict.trace())
+                            .mapMoves(this::stretch);
+                })
+                .toList();
+    }
+
+    private List<Move> stretch(List<Move> moves) {
+        return moves.stream().map(move -> move.withDelay(move.delay() * unit)).toList();
+    }
+
+    private Claim shrink(Claim claim) {
+        return claim instanceof Claim.LeadsTo leads
+                ? new Claim.LeadsTo(leads.trigger(), leads.response(), leads.limit() / unit)
+                : claim;
     }
 
     private Transition shrink(Transition transition) {

@@ -25,6 +25,8 @@ import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.CheckOptions.Method;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 
@@ -115,7 +117,7 @@ public final class Planner implements AutoCloseable {
      */
     private Answer answerUnlessStored(byte[] task, CheckOptions options, PlannedRun run) {
         if (!options.reuse()) {
-            return run.awaitExploration();
+            return judged(CanonicalTask.decode(task), run.awaitExploration());
         }
         CompletableFuture<Optional<Answer>> stored =
                 CompletableFuture.supplyAsync(() -> stored(task, options), planners);
@@ -139,10 +141,23 @@ public final class Planner implements AutoCloseable {
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(bytes, task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();
+        judged(task, answer);
         if (answer.outcome().complete()) {
             results.putModules(newModules.values());
         }
         return new Answer(answer.outcome(), answer.source(), answer.components(), List.copyOf(newModules.keySet()));
+    }
+
+    /** A method that has not judged the claims has not answered the task. */
+    private static Answer judged(Task task, Answer answer) {
+        Outcome outcome = answer.outcome();
+        if (outcome.complete() && outcome.verdicts().size() != task.claims().size()) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "the method that counted the states cannot judge this model's properties; choose another with --method",
+                    outcome.witnesses());
+        }
+        return answer;
     }
 
     private Answer keep(byte[] task, Answer answer) {
@@ -156,7 +171,9 @@ public final class Planner implements AutoCloseable {
     private Answer choose(byte[] bytes, Task task, CheckOptions options, PlannedRun run) {
         TaskProfile profile = TaskProfile.of(task);
         Optional<Forecast> forecast = history.forecast(profile);
-        Optional<Answer> queried = forecast.filter(past -> !past.composed()).flatMap(_ -> markings.answer(task, run));
+        Optional<Answer> queried = forecast.filter(
+                        past -> !past.composed() && task.claims().isEmpty())
+                .flatMap(_ -> markings.answer(task, run));
         if (queried.isPresent()) {
             Answer known = queried.orElseThrow();
             return known.outcome().definitive()

@@ -89,7 +89,7 @@ public final class LocalExplorer implements AutoCloseable {
     private static Outcome withOwnWork(Outcome outcome) {
         Work work = outcome.work();
         Work earlier = new Work(-Math.min(work.resumedStates(), work.exploredStates()), 0, 0, 0, 0, 0);
-        return new Outcome(outcome.complete(), outcome.shares(), outcome.witnesses(), work.plus(earlier));
+        return outcome.withWork(work.plus(earlier));
     }
 
     /** Locks the first free run from the task's own onwards. */

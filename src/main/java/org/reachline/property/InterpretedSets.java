@@ -1,0 +1,217 @@
+package org.reachline.property;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Formula;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+
+/** The plain meaning of each operation, on a small graph that the interpreter lists and the heap holds. */
+public final class InterpretedSets implements ReachableSets {
+    private final Interpreter interpreter;
+    private final List<State> states = new ArrayList<>();
+    private final Map<State, Integer> numbers = new HashMap<>();
+    private final List<List<Arc>> leaving = new ArrayList<>();
+    private final List<List<Arc>> entering = new ArrayList<>();
+    private final Map<Integer, BitSet> sets = new HashMap<>();
+
+    /** An edge, or a switch after a longer wait than that of an edge to the same target, which comes before it. */
+    private record Arc(int source, Move move, int target) {}
+
+    /** Lists all that is reachable from a state. The interpreter's budget, if it has one, limits that. */
+    public InterpretedSets(Interpreter interpreter, State start) {
+        this.interpreter = interpreter;
+        number(start);
+        for (int source = 0; source < states.size(); source++) {
+            State state = states.get(source);
+            for (Edge edge : Iterables.concat(interpreter.edges(state), interpreter.lateSwitches(state))) {
+                Arc arc = new Arc(source, edge.move(), number(edge.target()));
+                leaving.get(source).add(arc);
+                entering.get(arc.target).add(arc);
+            }
+        }
+        sets.put(ALL, where(_ -> true));
+    }
+
+    private int number(State state) {
+        return numbers.computeIfAbsent(state, _ -> {
+            states.add(state);
+            leaving.add(new ArrayList<>());
+            entering.add(new ArrayList<>());
+            return states.size() - 1;
+        });
+    }
+
+    @Override
+    public void compute(int set, SetOperation operation) {
+        sets.put(
+                set,
+                switch (operation) {
+                    case SetOperation.Marking(List<Formula> formulas) ->
+                        where(state -> formulas.get(configuration(state))
+                                .holds(states.get(state).marking()));
+                    case SetOperation.Fires(List<List<Integer>> transitions) ->
+                        sources(arc -> arc.move instanceof Move.Fire fire
+                                && !Collections.disjoint(
+                                        fire.transitions(), transitions.get(configuration(arc.source))));
+                    case SetOperation.AtRest() ->
+                        where(state -> interpreter.longestWait(states.get(state)) == Long.MAX_VALUE);
+                    case SetOperation.Intersection(int left, int right) ->
+                        where(state -> has(left, state) && has(right, state));
+                    case SetOperation.Union(int left, int right) ->
+                        where(state -> has(left, state) || has(right, state));
+                    case SetOperation.Difference(int left, int right) ->
+                        where(state -> has(left, state) && !has(right, state));
+                    case SetOperation.Predecessors(int targets) -> sources(arc -> has(targets, arc.target));
+                    case SetOperation.ProgressPredecessors(int targets) ->
+                        sources(arc ->
+                                has(targets, arc.target) && (arc.move instanceof Move.Fire || arc.move.delay() > 0));
+                    case SetOperation.SomePath(int through, int goal) -> closure(through, goal, _ -> 1);
+                    case SetOperation.EveryPath(int through, int goal) ->
+                        closure(through, goal, state -> leaving.get(state).size());
+                });
+    }
+
+    @Override
+    public void release(int set) {
+        sets.remove(set);
+    }
+
+    @Override
+    public BigInteger count(int set) {
+        return BigInteger.valueOf(get(set).cardinality());
+    }
+
+    @Override
+    public BitSet members(int set, List<State> asked) {
+        BitSet members = new BitSet();
+        for (int index = 0; index < asked.size(); index++) {
+            members.set(index, has(set, known(asked.get(index))));
+        }
+        return members;
+    }
+
+    @Override
+    public Optional<List<Move>> path(State start, int through, int goal) {
+        Map<Integer, Arc> arrivals = new HashMap<>();
+        Queue<Integer> queue = new ArrayDeque<>();
+        int first = known(start);
+        int state = first;
+        for (; !has(goal, state); state = queue.remove()) {
+            for (Arc arc : has(through, state) ? leaving.get(state) : List.<Arc>of()) {
+                if (arrivals.putIfAbsent(arc.target, arc) == null) {
+                    queue.add(arc.target);
+                }
+            }
+        }
+        List<Move> moves = new ArrayList<>();
+        while (state != first) {
+            Arc arrival = requireNonNull(arrivals.get(state));
+            moves.add(arrival.move);
+            state = arrival.source;
+        }
+        return Optional.of(moves.reversed());
+    }
+
+    @Override
+    public Stays stays(int set) {
+        long[] stays = new long[states.size()];
+        Set<Integer> changed = new LinkedHashSet<>(
+                IntStream.range(0, stays.length).boxed().toList().reversed());
+        while (!changed.isEmpty()) {
+            int state = changed.iterator().next();
+            changed.remove(state);
+            for (Arc arc : entering.get(state)) {
+                if (has(set, arc.source) && arc.move.delay() + stays[state] > stays[arc.source]) {
+                    stays[arc.source] = arc.move.delay() + stays[state];
+                    changed.add(arc.source);
+                }
+            }
+        }
+        return new Stays() {
+            @Override
+            public long longest(int subset) {
+                return get(subset).stream()
+                        .mapToLong(state -> stays[state])
+                        .max()
+                        .orElse(0);
+            }
+
+            @Override
+            public void computeLasting(int lasting, long time) {
+                sets.put(lasting, where(state -> stays[state] >= time));
+            }
+
+            @Override
+            public long[] from(List<State> asked) {
+                return asked.stream().mapToLong(state -> stays[known(state)]).toArray();
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    /** A state joins once it has {@code needed} arcs into the set. */
+    private BitSet closure(int through, int goal, IntUnaryOperator needed) {
+        BitSet found = (BitSet) get(goal).clone();
+        int[] arcs = new int[states.size()];
+        Queue<Integer> queue = new ArrayDeque<>(found.stream().boxed().toList());
+        while (!queue.isEmpty()) {
+            for (Arc arc : entering.get(queue.remove())) {
+                if (!found.get(arc.source)
+                        && has(through, arc.source)
+                        && ++arcs[arc.source] == needed.applyAsInt(arc.source)) {
+                    found.set(arc.source);
+                    queue.add(arc.source);
+                }
+            }
+        }
+        return found;
+    }
+
+    private BitSet sources(Predicate<Arc> wanted) {
+        return where(state -> leaving.get(state).stream().anyMatch(wanted));
+    }
+
+    private BitSet where(IntPredicate wanted) {
+        BitSet set = new BitSet();
+        IntStream.range(0, states.size()).filter(wanted).forEach(set::set);
+        return set;
+    }
+
+    private int configuration(int state) {
+        return states.get(state).configuration();
+    }
+
+    private int known(State state) {
+        return requireNonNull(numbers.get(state));
+    }
+
+    private boolean has(int set, int state) {
+        return get(set).get(state);
+    }
+
+    private BitSet get(int set) {
+        return requireNonNull(sets.get(set));
+    }
+}

@@ -1,0 +1,64 @@
+package org.reachline.property;
+
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+
+/**
+ * Numbered sets of the reachable states of a task that has one entry and no switch that leads outside. This is all that
+ * a method must offer for properties to be judged; the sets stay wherever it keeps them.
+ *
+ * <p>One thread makes all calls, and they take effect in order. A call that returns nothing may return before its work
+ * is done, and the others may block. Any may throw {@link org.reachline.task.NoVerdictException}.
+ */
+public interface ReachableSets {
+    /** The number of the set of all reachable states. It exists from the start and is never released. */
+    int ALL = 0;
+
+    /** Makes a set under a number that was never used before. A set never changes. */
+    void compute(int set, SetOperation operation);
+
+    /** Says that a set will not be named again. */
+    void release(int set);
+
+    BigInteger count(int set);
+
+    default boolean isEmpty(int set) {
+        return count(set).signum() == 0;
+    }
+
+    /** Returns the indexes of those of some reachable states that are in a set. */
+    BitSet members(int set, List<State> states);
+
+    /**
+     * Returns a short path from a reachable state into the goal, whose states before the last are all in {@code
+     * through}. There is such a path, so nothing is returned only if it is too long or too hard to find.
+     */
+    Optional<List<Move>> path(State start, int through, int goal);
+
+    /**
+     * Works out how long the line can stay in a set, for each of its states: the largest sum of the waits on a path
+     * from there up to the first state outside. A switch may be taken at each moment of a wait, not only at the first
+     * that gives its target. No state of the set is at rest, and its only cycles are of switches that can only be taken
+     * with no wait, so every stay is finite.
+     */
+    Stays stays(int set);
+
+    /** The longest stays in one set. They are closed before that is released. */
+    interface Stays extends AutoCloseable {
+        /** Returns the longest stay from any state of a subset, or 0 if that is empty. */
+        long longest(int subset);
+
+        /** Makes a new set of the states whose stay is at least this long, which is positive. */
+        void computeLasting(int set, long time);
+
+        /** Returns the stay from each of some reachable states, which is 0 for those outside the set. */
+        long[] from(List<State> states);
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,106 @@
+package org.reachline.property;
+
+import java.math.BigInteger;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.task.Verdict;
+
+/** Judges one {@code leads to}: first whether the response must come at all, and then how late it can. */
+final class ResponseCheck {
+    private final boolean hasSwitches;
+    private final SetAlgebra algebra;
+    private final ReachableSets sets;
+    private final TraceBuilder trace;
+
+    ResponseCheck(Model model, SetAlgebra algebra, ReachableSets sets, TraceBuilder trace) {
+        hasSwitches = !model.switches().isEmpty();
+        this.algebra = algebra;
+        this.sets = sets;
+        this.trace = trace;
+    }
+
+    Verdict judge(Claim.LeadsTo claim) {
+        int response = algebra.satisfying(claim.response());
+        int starts = algebra.difference(algebra.satisfying(claim.trigger()), response);
+        int avoiding = algebra.complement(algebra.everyPath(ReachableSets.ALL, response));
+        if (hasSwitches && !sets.isEmpty(algebra.intersection(starts, avoiding))) {
+            avoiding = withoutIdleSwitching(avoiding, algebra.union(resting(response), hopeless(response)));
+        }
+        int unanswered = algebra.intersection(starts, avoiding);
+        if (!sets.isEmpty(unanswered)) {
+            int within = avoiding;
+            return new Verdict(false, null, trace.build(() -> showAvoidance(unanswered, within, response)));
+        }
+        return timed(starts, algebra.difference(algebra.complement(avoiding), response), claim.limit());
+    }
+
+    private int resting(int response) {
+        return algebra.difference(algebra.atRest(), response);
+    }
+
+    private int hopeless(int response) {
+        return algebra.complement(algebra.somePath(ReachableSets.ALL, response));
+    }
+
+    /**
+     * Takes out the states that can avoid the response only by switching for ever in no time. Each that remains leads,
+     * through others that do, to one of the ends, or to a step or a wait after which it is still among them.
+     */
+    private int withoutIdleSwitching(int avoiding, int ends) {
+        SetAlgebra holder = algebra.scratch();
+        try {
+            for (int left = avoiding; ; ) {
+                int known = left;
+                SetAlgebra previous = holder;
+                holder = algebra.scratch();
+                try (previous) {
+                    left = holder.somePath(known, holder.union(ends, progressing(holder, known)));
+                    if (sets.isEmpty(holder.difference(known, left))) {
+                        return algebra.union(left, left);
+                    }
+                }
+            }
+        } finally {
+            holder.close();
+        }
+    }
+
+    private static int progressing(SetAlgebra maker, int set) {
+        return maker.intersection(set, maker.of(new SetOperation.ProgressPredecessors(set)));
+    }
+
+    private void showAvoidance(int unanswered, int avoiding, int response) {
+        trace.goTo(ReachableSets.ALL, unanswered);
+        int resting = resting(response);
+        if (trace.endsIn(algebra.somePath(avoiding, resting))) {
+            trace.goTo(avoiding, resting);
+        } else if (!hasSwitches) {
+            trace.loop(() -> trace.stepInto(avoiding));
+        } else if (trace.endsIn(algebra.somePath(avoiding, hopeless(response)))) {
+            trace.goTo(avoiding, hopeless(response));
+            trace.loop(() -> trace.stepInto(avoiding));
+        } else {
+            trace.loop(() -> {
+                trace.goTo(avoiding, progressing(algebra, avoiding));
+                trace.progressInto(avoiding);
+            });
+        }
+    }
+
+    private Verdict timed(int starts, int waiting, long limit) {
+        if (sets.isEmpty(starts)) {
+            return new Verdict(true, BigInteger.ZERO, null);
+        }
+        try (ReachableSets.Stays stays = sets.stays(waiting)) {
+            long time = stays.longest(starts);
+            if (time <= limit) {
+                return new Verdict(true, BigInteger.valueOf(time), null);
+            }
+            return new Verdict(false, BigInteger.valueOf(time), trace.build(() -> {
+                int lasting = algebra.define(set -> stays.computeLasting(set, time));
+                trace.goTo(ReachableSets.ALL, algebra.intersection(starts, lasting));
+                trace.stay(stays, time);
+            }));
+        }
+    }
+}

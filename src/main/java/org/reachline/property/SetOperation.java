@@ -1,0 +1,45 @@
+package org.reachline.property;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.reachline.model.Formula;
+
+/**
+ * How a set of reachable states follows from the model and from other sets, which are named by their numbers. Each can
+ * be sent as a message. Every result holds only reachable states of the graph, never the moments passed while waiting.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface SetOperation {
+    /** The states whose marking satisfies the formula of their configuration. */
+    record Marking(List<Formula> formulas) implements SetOperation {}
+
+    /** The states with an edge that fires one of some transitions, which are listed for each configuration. */
+    record Fires(List<List<Integer>> transitions) implements SetOperation {}
+
+    /** The states in which nothing ever falls due and no urgent switch is open. Any other state has an edge. */
+    record AtRest() implements SetOperation {}
+
+    record Intersection(int left, int right) implements SetOperation {}
+
+    record Union(int left, int right) implements SetOperation {}
+
+    record Difference(int left, int right) implements SetOperation {}
+
+    /** The states with an edge into the targets. */
+    record Predecessors(int targets) implements SetOperation {}
+
+    /**
+     * The states that lead into the targets by a step, or by a switch after a wait of at least 1. The switch may be
+     * taken at each moment of the wait, not only at the first that gives its target. States at rest may be left out.
+     */
+    record ProgressPredecessors(int targets) implements SetOperation {}
+
+    /** The least set that holds the goal, and each state of {@code through} with an edge into the set. */
+    record SomePath(int through, int goal) implements SetOperation {}
+
+    /**
+     * The least set that holds the goal, and each state of {@code through} whose edges all lead into the set. No state
+     * of {@code through} is at rest.
+     */
+    record EveryPath(int through, int goal) implements SetOperation {}
+}

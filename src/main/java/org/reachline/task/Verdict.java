@@ -1,0 +1,36 @@
+package org.reachline.task;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Move;
+
+/**
+ * The answer to one of a task's claims.
+ *
+ * @param value the longest time, the number of states or the bound, if the claim has one
+ * @param trace shows why the claim fails, or leads to a counted state; otherwise null
+ */
+public record Verdict(
+        boolean holds, @Nullable BigInteger value, @Nullable Trace trace) {
+    /**
+     * A path from the task's entry.
+     *
+     * @param loop the index of the move whose source the last move leads back to, or {@link #NO_LOOP}
+     */
+    public record Trace(List<Move> moves, int loop, Witness.Path path) {
+        public static final int NO_LOOP = -1;
+
+        public static Trace leftOut(Witness.Path why) {
+            return new Trace(List.of(), NO_LOOP, why);
+        }
+    }
+
+    /** Returns the same verdict with its trace's moves in other terms. */
+    public Verdict mapMoves(UnaryOperator<List<Move>> mapping) {
+        return trace == null
+                ? this
+                : new Verdict(holds, value, new Trace(mapping.apply(trace.moves()), trace.loop(), trace.path()));
+    }
+}

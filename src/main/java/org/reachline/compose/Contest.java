@@ -51,7 +51,7 @@ final class Contest {
 
     Contest(Task task, Workshop workshop, Budget budget) {
         scale = TimeScale.of(task.model());
-        this.task = scale.shrink(task);
+        this.task = ConstantTests.decided(scale.shrink(task));
         this.workshop = workshop;
         this.budget = budget;
         layouts = new Layouts(

@@ -130,6 +130,25 @@ class ComposerAgreementTest {
         assertAgrees(Task.of(Models.parse(text)), text);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "keep all", "keep worker"})
+    void answersALineWhoseRecipesAreConstantFlags(String keep) {
+        String text = """
+                module Flag(value) { output condition set = p  place p = value }
+                module Worker {
+                  input condition needed  place idle = 1, busy, done, spare = 2
+                  transition begin : idle -> busy when needed and spare >= 2
+                  transition skip : idle[1, 2] -> done when not needed
+                  transition never : busy[7, 9] -> idle when spare < 2
+                  transition end : busy[2, 3] -> done  transition again : done -> idle
+                }
+                configuration On { instance flag : Flag(1)  instance worker : Worker  connect flag.set -> worker.needed }
+                configuration Off extends On { instance flag : Flag(0) }
+                initial On  switch off : On -> Off KEEP  switch on_again : Off -> On KEEP
+                """;
+        assertAgrees(Task.of(Models.parse(text.replace("KEEP", keep))), keep);
+    }
+
     private void assertAgrees(Task task, String description) {
         Outcome expected = PlainExplorer.explore(task);
         compositions

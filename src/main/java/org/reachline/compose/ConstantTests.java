@@ -1,0 +1,92 @@
+package org.reachline.compose;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
+import org.reachline.task.Task;
+
+/**
+ * Decides the tests of places whose tokens never change, such as options and recipe flags. Their readers then have fewer
+ * inputs, and so smaller spaces, and a flag that every station reads no longer pulls the order of levels together.
+ */
+final class ConstantTests {
+    private static final Transition.Test NEVER = new Transition.Test(Transition.Test.NO_PLACE, 1, true);
+
+    private ConstantTests() {}
+
+    /** Returns a task with the same graph and the same numbers for everything. */
+    static Task decided(Task task) {
+        Model model = task.model();
+        List<BitSet> changing = changingPlaces(model);
+        List<Configuration> configurations = IntStream.range(0, changing.size())
+                .mapToObj(index -> decided(model.configurations().get(index), changing.get(index)))
+                .toList();
+        return new Task(
+                new Model(configurations, model.switches(), model.rules(), model.initial()),
+                task.entries(),
+                task.seeksStandstill());
+    }
+
+    /** Returns each configuration's places that a transition touches, or to which a switch may carry other tokens. */
+    private static List<BitSet> changingPlaces(Model model) {
+        List<BitSet> changing = new ArrayList<>();
+        for (Configuration net : model.configurations()) {
+            BitSet touched = new BitSet();
+            net.transitions().stream().flatMapToInt(Transition::touchedPlaces).forEach(touched::set);
+            changing.add(touched);
+        }
+        boolean grew = true;
+        while (grew) {
+            grew = false;
+            for (Switch change : model.switches()) {
+                for (Switch.KeptPlace kept : change.kept()) {
+                    BitSet target = changing.get(change.target());
+                    if (!target.get(kept.target())
+                            && (changing.get(change.source()).get(kept.source())
+                                    || tokens(model.configurations().get(change.source()), kept.source())
+                                            != tokens(model.configurations().get(change.target()), kept.target()))) {
+                        target.set(kept.target());
+                        grew = true;
+                    }
+                }
+            }
+        }
+        return changing;
+    }
+
+    private static int tokens(Configuration net, int place) {
+        return net.places().get(place).tokens();
+    }
+
+    private static Configuration decided(Configuration net, BitSet changing) {
+        int[] declared = IntStream.range(0, net.places().size())
+                .map(place -> tokens(net, place))
+                .toArray();
+        List<Transition> transitions = net.transitions().stream()
+                .map(transition -> new Transition(
+                        transition.name(),
+                        transition.takes(),
+                        transition.puts(),
+                        open(transition.tests(), declared, changing),
+                        transition.triggers(),
+                        transition.needsAllTriggers(),
+                        transition.anytime(),
+                        transition.location()))
+                .toList();
+        return new Configuration(
+                net.name(), net.places(), transitions, net.invariants(), net.instances(), net.location());
+    }
+
+    private static List<Transition.Test> open(List<Transition.Test> tests, int[] declared, BitSet changing) {
+        return tests.stream().allMatch(test -> test.mayHold(declared, changing))
+                ? tests.stream()
+                        .filter(test -> test.place() != Transition.Test.NO_PLACE && changing.get(test.place()))
+                        .toList()
+                : List.of(NEVER);
+    }
+}

@@ -41,7 +41,18 @@ public final class Relations implements AutoCloseable {
 
     /** Returns all pairs of some relations of one level, none of which is the identity. */
     public Relation union(List<Relation> members) {
-        return members.size() == 1 ? members.getFirst() : union(members, true);
+        if (members.size() == 1) {
+            return members.getFirst();
+        }
+        return of(value -> {
+            Arc all = Arc.END;
+            for (Relation member : members) {
+                for (Arc arc = member.arcs(value); arc != Arc.END; arc = arc.next) {
+                    all = new Arc(arc.target, arc.below, arc.labels, all);
+                }
+            }
+            return all;
+        });
     }
 
     /**
@@ -71,25 +82,6 @@ public final class Relations implements AutoCloseable {
                     passing.sort(Comparator.comparingInt(below -> below.operations));
                     return passing.isEmpty() ? all : new Arc(value, joined(passing, known), List.of(), all);
                 }));
-    }
-
-    /** Returns those pairs of some relations of one level that change that level's value. */
-    Relation changing(List<Relation> members) {
-        return union(members, false);
-    }
-
-    private Relation union(List<Relation> members, boolean withLoops) {
-        return of(value -> {
-            Arc all = Arc.END;
-            for (Relation member : members) {
-                for (Arc arc = member.arcs(value); arc != Arc.END; arc = arc.next) {
-                    if (withLoops || arc.target != value) {
-                        all = new Arc(arc.target, arc.below, arc.labels, all);
-                    }
-                }
-            }
-            return all;
-        });
     }
 
     /** Returns the pairs of a relation whose first vector passes a filter, which has at most one arc for each value. */

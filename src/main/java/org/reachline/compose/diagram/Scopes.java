@@ -13,7 +13,7 @@ final class Scopes {
     private static final int BYTES_PER_SCOPE = 256;
 
     private final Forest forest;
-    private final Relations relations;
+    private final MergedRelations merged;
     private final List<Optional<Relation>> byLevel;
     private final Map<Key, Scope> scopes = new HashMap<>();
 
@@ -22,7 +22,7 @@ final class Scopes {
     /** Takes for each level the relation that starts there, if there is one. */
     Scopes(Forest forest, Relations relations, List<Optional<Relation>> byLevel) {
         this.forest = forest;
-        this.relations = relations;
+        merged = new MergedRelations(forest.meter, relations);
         this.byLevel = byLevel;
     }
 
@@ -47,7 +47,7 @@ final class Scopes {
         return new Scope(
                 forest.cache.newOperations(1),
                 members,
-                members.isEmpty() ? null : relations.changing(members),
+                members.isEmpty() ? null : merged.changing(members),
                 inherited -> at(key.level() + 1, inherited));
     }
 }

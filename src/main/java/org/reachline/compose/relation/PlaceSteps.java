@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
@@ -27,11 +29,50 @@ final class PlaceSteps {
     private final List<PlaceLevel> levels;
     private final Relations relations;
     private final Map<Integer, Integer> levelOfPlace = new HashMap<>();
-    private final Map<Tail, Relation> relationOfTail = new HashMap<>();
-    private final Map<Relation, Tail> tailOfRelation = new HashMap<>();
+    private final Map<Tail, Tail> tails = new HashMap<>();
 
-    /** What a transition does on one level and below. */
-    private record Tail(int level, List<PlaceEffect> effects, Relation rest) {}
+    /** What a transition does on one level that it touches, and below. Equal tails are the same object. */
+    private final class Tail {
+        final int level;
+        final List<PlaceEffect> effects;
+        final @Nullable Tail rest;
+        private final int hash;
+
+        /** The same steps as relations that start on this level or above, made when they are first needed. */
+        private final Map<Integer, Relation> byStart = new HashMap<>();
+
+        Tail(int level, List<PlaceEffect> effects, @Nullable Tail rest) {
+            this.level = level;
+            this.effects = effects;
+            this.rest = rest;
+            hash = Objects.hash(level, effects, rest);
+        }
+
+        Relation from(int start) {
+            return byStart.computeIfAbsent(
+                    start,
+                    _ -> relations.of(value -> start == level
+                            ? withArc(this, List.of(), value, Arc.END)
+                            : Arc.to(value, from(start + 1))));
+        }
+
+        Relation below() {
+            return rest == null ? Relation.IDENTITY : rest.from(level + 1);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Tail tail
+                    && level == tail.level
+                    && rest == tail.rest
+                    && effects.equals(tail.effects);
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
 
     private record Step(Tail tail, List<Integer> labels) {}
 
@@ -61,10 +102,10 @@ final class PlaceSteps {
                 effects.put(levels.size() - 1, List.of());
             }
             int top = effects.firstKey();
-            Relation rest = Relation.IDENTITY;
-            for (int level = effects.lastKey(); level > top; level--) {
-                rest = relationOfTail.computeIfAbsent(
-                        new Tail(level, effects.getOrDefault(level, List.of()), rest), this::shared);
+            Tail rest = null;
+            for (Map.Entry<Integer, List<PlaceEffect>> entry :
+                    effects.tailMap(top, false).descendingMap().entrySet()) {
+                rest = tails.computeIfAbsent(new Tail(entry.getKey(), entry.getValue(), rest), tail -> tail);
             }
             List<PlaceEffect> first = effects.firstEntry().getValue();
             int need = first.stream()
@@ -94,30 +135,29 @@ final class PlaceSteps {
         }));
     }
 
-    private Relation shared(Tail tail) {
-        Relation relation = relations.of(value -> withArc(tail, List.of(), value, Arc.END));
-        tailOfRelation.put(relation, tail);
-        return relation;
-    }
-
     private Arc withArc(Tail tail, List<Integer> labels, int value, Arc others) {
-        PlaceLevel level = levels.get(tail.level());
-        int target = tail.effects().isEmpty() ? value : level.after(value, tail.effects());
+        PlaceLevel level = levels.get(tail.level);
+        int target = level.after(value, tail.effects);
         return switch (target) {
             case PlaceLevel.DISABLED -> others;
-            case PlaceLevel.OVERFLOW -> new Arc(value, failingIfEnabled(tail.rest(), level), List.of(), others);
-            default -> new Arc(target, tail.rest(), labels, others);
+            case PlaceLevel.OVERFLOW ->
+                new Arc(value, failingIfEnabled(tail.rest, tail.level + 1, level), List.of(), others);
+            default -> new Arc(target, tail.below(), labels, others);
         };
     }
 
     /** Too many tokens on one level end the composition only if the levels below let the transition fire. */
-    private Relation failingIfEnabled(Relation rest, PlaceLevel overflowing) {
-        Tail tail = tailOfRelation.get(rest);
-        if (tail == null) {
+    private Relation failingIfEnabled(@Nullable Tail rest, int start, PlaceLevel overflowing) {
+        if (rest == null) {
             throw overflowing.overflow();
         }
-        return relations.of(value -> levels.get(tail.level()).allows(value, tail.effects())
-                ? Arc.to(value, failingIfEnabled(tail.rest(), overflowing))
-                : Arc.END);
+        return relations.of(value -> {
+            if (start < rest.level) {
+                return Arc.to(value, failingIfEnabled(rest, start + 1, overflowing));
+            }
+            return levels.get(start).allows(value, rest.effects)
+                    ? Arc.to(value, failingIfEnabled(rest.rest, start + 1, overflowing))
+                    : Arc.END;
+        });
     }
 }

@@ -6,6 +6,7 @@ import static org.reachline.clocks.Sets.INFINITY;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -43,6 +44,7 @@ public final class ClockSets {
     private final MomentCounter counter;
     private final CacheSize cacheSize = new CacheSize();
     private final Interner interner = new Interner();
+    private @Nullable BackwardSets backward;
     private long youngLimitWords = FIRST_YOUNG_WORDS;
     private long workWhenTidied;
     private long droppedWords;
@@ -193,6 +195,13 @@ public final class ClockSets {
         return new MemberSearch(store, stack).find(set, anyHas);
     }
 
+    public BackwardSets backward() {
+        if (backward == null) {
+            backward = new BackwardSets(store, stack, unions, memory);
+        }
+        return backward;
+    }
+
     public Members members() {
         return new Members(store, stack);
     }
@@ -297,5 +306,8 @@ public final class ClockSets {
         projector.forget(cacheBits);
         elapse.forget(cacheBits);
         counter.forget();
+        if (backward != null) {
+            backward.forget(cacheBits);
+        }
     }
 }

@@ -1,7 +1,6 @@
 package org.reachline.clocks;
 
 import static org.reachline.clocks.Sets.EMPTY;
-import static org.reachline.clocks.Sets.UNIT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntUnaryOperator;
@@ -34,11 +33,7 @@ final class MemberElapse {
         this.unions = unions;
         this.set = set;
         members = new Members(store, stack);
-        int depth = 0;
-        for (int below = set; below != UNIT; below = Sets.child(store.lastEntry(below))) {
-            depth++;
-        }
-        levels = depth;
+        levels = store.depth(set);
     }
 
     /** Returns about how many words it would make. There is nothing to gain for a single member. */

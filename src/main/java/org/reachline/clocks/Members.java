@@ -37,19 +37,9 @@ public final class Members {
             if (below >= LEAF) {
                 return Sets.low(below) <= member[level] && member[level] <= Sets.high(below);
             }
-            below = childAt(below, member[level]);
+            below = child(store.entryAt(below, member[level]));
         }
         return below == UNIT;
-    }
-
-    private int childAt(int address, long value) {
-        long[] words = store.page(address);
-        int at = first(address);
-        int limit = limit(words, address);
-        for (int count = limit - at; count > 1; count -= count / 2) {
-            at += end(words[at + count / 2 - 1]) <= value ? count / 2 : 0;
-        }
-        return end(words[at]) > value ? child(words[at]) : EMPTY;
     }
 
     /** Whether all members pass a test, which gets them in one array and does not {@link ClockSets#tidy tidy}. */

@@ -9,6 +9,7 @@ import static org.reachline.clocks.Sets.entry;
 
 import java.util.Arrays;
 import org.reachline.task.MemoryAccount;
+import org.reachline.task.NoVerdictException;
 
 /**
  * The immutable nodes of many sets, in pages. One thread uses it at a time.
@@ -92,6 +93,46 @@ final class NodeStore {
         int address = open(set, FIRST_OPERAND);
         long[] words = page(address);
         return words[limit(words, address) - 1];
+    }
+
+    /** Returns the entry that a value of a set's top level lies in, in a time that is logarithmic in the node's width. */
+    long entryAt(int set, long value) {
+        if (set >= LEAF) {
+            return value < Sets.low(set)
+                    ? entry(Sets.low(set), EMPTY)
+                    : value <= Sets.high(set) ? entry(Sets.high(set) + 1L, UNIT) : Sets.REST;
+        }
+        long[] words = page(set);
+        int at = first(set);
+        for (int count = limit(words, set) - at; count > 1; count -= count / 2) {
+            at += end(words[at + count / 2 - 1]) <= value ? count / 2 : 0;
+        }
+        return end(words[at]) > value ? words[at] : Sets.REST;
+    }
+
+    /** Returns the number of levels of a set that is not empty. */
+    int depth(int set) {
+        int depth = 0;
+        for (int below = set; below != UNIT; below = child(lastEntry(below))) {
+            depth++;
+        }
+        return depth;
+    }
+
+    /** Returns a set with one more level on top, which has the values from {@code low} to {@code high}. */
+    int above(EntryStack stack, long low, long high, int set) {
+        int base = stack.top;
+        stack.put(base, low, Math.min(high + 1, Sets.INFINITY), set);
+        return make(stack, base);
+    }
+
+    /** Returns the set of the times from 0 up to one. */
+    int upTo(EntryStack stack, long time) {
+        if (time >= Sets.INFINITY) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT, "a time is longer than " + (Sets.INFINITY - 1) + " units");
+        }
+        return above(stack, 0, time, UNIT);
     }
 
     /** Pops the entries from {@code base} on, and returns the set that has them. */

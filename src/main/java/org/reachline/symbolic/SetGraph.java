@@ -86,6 +86,10 @@ public final class SetGraph {
         return new Moves(codec.words(), shared.switches(), memory);
     }
 
+    public Preimages newPreimages() {
+        return new Preimages(sets, effects, shared.shapes());
+    }
+
     /** Gives a configuration's declared state. */
     public void entry(int configuration, Sink sink) {
         State declared = codec.nets().declared(configuration);
@@ -224,7 +228,7 @@ public final class SetGraph {
     }
 
     /** Returns the part of a set with a state's marking that is that state. */
-    int only(int set, State state) {
+    public int only(int set, State state) {
         return within(set, state, place -> new Interval(state.clocks()[place], state.clocks()[place]));
     }
 

@@ -33,14 +33,18 @@ final class Timing {
     /** The value at which each position's clock stops. */
     final long[] stops;
 
+    /** Is null if no time passes on any clock. */
+    final @Nullable WaitRule rule;
+
+    /** Turns a set into its first moments. */
+    final Projection addZeros;
+
     private final ClockSets sets;
     private final List<Box> feasible = new ArrayList<>();
     /** Where a starter is feasible that falls due. */
     private final List<Box> fallingDue = new ArrayList<>();
 
     private final List<Box> due = new ArrayList<>();
-    private final @Nullable WaitRule rule;
-    private final Projection addZeros;
     private final boolean mayStick;
     private final boolean mayRest;
     private @Nullable MomentQuery neverFeasible;

@@ -5,6 +5,7 @@ import static com.google.common.collect.Sets.filter;
 import static com.google.common.collect.Sets.union;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.clocks.PlainSets.forEachSeed;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.clocks.Sets.INFINITY;
 
@@ -24,18 +25,6 @@ import org.reachline.store.NumberWriter;
 
 /** Compares each operation with what it means for plain sets of vectors. */
 class ClockSetsTest {
-    private static final int SEEDS = 300;
-
-    private static void forEachSeed(Consumer<PlainSets> claim) {
-        for (int seed = 0; seed < SEEDS; seed++) {
-            try {
-                claim.accept(new PlainSets(seed));
-            } catch (AssertionError | RuntimeException failure) {
-                throw new AssertionError("seed " + seed, failure);
-            }
-        }
-    }
-
     @Test
     void addingASetGivesTheUnionAndWhatWasNew() {
         forEachSeed(plain -> {
@@ -170,14 +159,7 @@ class ClockSetsTest {
             List<Box> active =
                     Stream.concat(due.stream(), plain.boxes().stream()).toList();
             Set<List<Long>> passed = new HashSet<>();
-            for (List<Long> vector : vectors) {
-                for (List<Long> moment = vector; passed.add(moment) && !inAny(due, moment); ) {
-                    List<Long> later = after(moment, 1);
-                    moment = IntStream.range(0, stops.length)
-                            .mapToObj(level -> Math.min(stops[level], later.get(level)))
-                            .toList();
-                }
-            }
+            vectors.forEach(vector -> passed.addAll(PlainSets.momentsOf(vector, stops, due)));
             int every = plain.sets.moments(
                     plain.diagram(vectors), plain.sets.waitRule(stops, due, List.of(Box.all(stops.length))));
             int wanted = plain.sets.moments(plain.diagram(vectors), plain.sets.waitRule(stops, due, active));

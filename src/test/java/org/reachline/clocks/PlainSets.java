@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.reachline.task.MemoryPool;
 final class PlainSets {
     static final int RANGE = 8;
 
+    private static final int SEEDS = 300;
     private static final List<Long> BASES = List.of(0L, 0L, Sets.LARGEST_IN_LEAF - 3L, (1L << 31) - RANGE + 1);
 
     final ClockSets sets = new ClockSets(new MemoryAccount(new MemoryPool(1 << 28)));
@@ -36,6 +38,31 @@ final class PlainSets {
         random = new SplittableRandom(seed);
         levels = random.nextInt(1, 5);
         bases = random.ints(levels, 0, BASES.size()).mapToLong(BASES::get).toArray();
+    }
+
+    static void forEachSeed(Consumer<PlainSets> claim) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            try {
+                claim.accept(new PlainSets(seed));
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+        }
+    }
+
+    /** Returns the moments that a vector passes, until it is in one of some boxes or has stopped. */
+    static List<List<Long>> momentsOf(List<Long> vector, long[] stops, List<Box> due) {
+        List<List<Long>> moments = new ArrayList<>(List.of(vector));
+        while (true) {
+            List<Long> last = moments.getLast();
+            List<Long> next = IntStream.range(0, stops.length)
+                    .mapToObj(level -> Math.min(stops[level], last.get(level) + 1))
+                    .toList();
+            if (next.equals(last) || due.stream().anyMatch(box -> contains(box, last))) {
+                return moments;
+            }
+            moments.add(next);
+        }
     }
 
     long value(int level) {

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.graph.Tally;
+import org.reachline.task.NoVerdictException;
 
 /**
  * The states that one owner holds: those it has visited, those that are pending, and those on their way to other owners.
@@ -96,6 +97,17 @@ public interface Shards extends AutoCloseable {
      * has counted all.
      */
     Optional<List<Tally>> countSome();
+
+    /**
+     * Returns the shards that take the place of these once all owners have counted, under the same map. It looks at every
+     * marking.
+     *
+     * @throws NoVerdictException if these cannot be searched backwards
+     */
+    default BackwardShards turnBackward(ShardMap map, int self) {
+        throw new NoVerdictException(
+                NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: properties need all states in memory");
+    }
 
     /** Asks, before counting begins, for lists of the markings, unless they would take more than some bytes. */
     default void listWhileCounting(int mostBytes) {}

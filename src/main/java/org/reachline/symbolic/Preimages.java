@@ -72,7 +72,7 @@ public final class Preimages {
         int goal = targets == EVERYTHING ? backward.setOf(action.guard, false) : momentsLeadingInto(targets, action);
         Timing timing = timingOf(set, shape);
         if (timing.waits() && !action.waits) {
-            goal = backward.preimage(goal, dropping(timing.positionOf[Layout.ZERO]));
+            goal = backward.preimage(goal, dropping(timing.positionOf[Layout.ZERO], Interval.ALL));
         }
         return reaching(set, goal, timing, delay);
     }
@@ -94,8 +94,8 @@ public final class Preimages {
     }
 
     /** Returns the projection that drops one level, or none for -1. */
-    private Projection dropping(int level) {
-        Projection projection = level < 0 ? Projection.IDENTITY : sets.drop(Interval.ALL, Projection.IDENTITY);
+    private Projection dropping(int level, Interval guard) {
+        Projection projection = level < 0 ? Projection.IDENTITY : sets.drop(guard, Projection.IDENTITY);
         for (int above = 0; above < level; above++) {
             projection = sets.keep(Interval.ALL, INFINITY, projection);
         }
@@ -139,14 +139,30 @@ public final class Preimages {
         return timing.waits() ? sets.union(stopped, reaching(set, notDue(timing), timing, Delay.NONE)) : stopped;
     }
 
+    /** Returns the states that two sets of a marking have in common, whatever their layouts. Neither is empty. */
+    public int common(int one, int other) {
+        return backward.intersection(labelled.fit(one, other), labelled.fit(other, one));
+    }
+
     /** Returns the states of a set, which is not empty, each with the time 0. */
     public int withNoTime(int set) {
         Layout layout = labelled.layoutOf(set);
         return backward.intersection(sets.label(backward.setOf(Box.all(layout.levelCount()), true), layout.id), set);
     }
 
-    /** Returns the longest time in a timed set that is not empty. */
+    /** Returns the states of a timed set that have at least some time, without their times. */
+    public int lasting(int set, long time) {
+        if (set == EMPTY) {
+            return EMPTY;
+        }
+        return sets.project(set, dropping(1 + labelled.layoutOf(set).levelCount(), Interval.from(time)));
+    }
+
+    /** Returns the longest time in a timed set, or 0 if it is empty. */
     public long longestTime(int set) {
+        if (set == EMPTY) {
+            return 0;
+        }
         Projection onlyTimes = Projection.IDENTITY;
         for (int level = labelled.layoutOf(set).levelCount(); level > 0; level--) {
             onlyTimes = sets.drop(Interval.ALL, onlyTimes);

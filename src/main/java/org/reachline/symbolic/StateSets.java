@@ -37,7 +37,7 @@ public final class StateSets {
     /** See {@link ShapeMemo}. They are known while their images are found. */
     final int[] records;
 
-    StateSets(int words, int capacity) {
+    public StateSets(int words, int capacity) {
         this.words = words;
         markings = new int[capacity * words];
         sets = new int[capacity];

@@ -3,6 +3,7 @@ package org.reachline.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.reachline.property.PlainVerdicts;
 import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -14,6 +15,9 @@ public final class Outcomes {
 
     public static void assertRight(Task task, Outcome outcome) {
         assertAgree(task, PlainExplorer.explore(task), outcome, "the outcome");
+        if (!task.claims().isEmpty()) {
+            PlainVerdicts.assertRight(task, outcome.verdicts());
+        }
     }
 
     /** Asserts equal counts and goals, and that every witness of the outcome replays from an entry of the task. */

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Coroutine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -16,17 +17,20 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
+import org.reachline.property.ClaimJudge;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
+import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController} takes them to the counts. It then dismisses them, and finds the paths
+ * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController} takes them to the counts. It has their sets judged, if the task has claims. It then dismisses them, and finds the paths
  * to what they sighted, also if they ended without a verdict. With a core to spare, it begins on those paths at once.
  */
 public final class Coordinator extends Actor {
@@ -50,12 +54,36 @@ public final class Coordinator extends Actor {
     private boolean proofTried;
     private boolean searching = true;
     private @Nullable Runnable restart;
+    private @Nullable Judging judging;
     private @Nullable Paths paths;
     private @Nullable Tracing tracing;
     private @Nullable NoVerdictException noVerdict;
 
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
     private record Tracing(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {}
+
+    /** The claims are being judged. */
+    private record Judging(CountedOwners owners, Coroutine judge) {}
+
+    private final class AfterSearch implements SearchController.Finish {
+        @Override
+        public void counted(CountedOwners owners) {
+            Task task = session.space().task();
+            if (task.claims().isEmpty()) {
+                finish(true, List.of());
+                return;
+            }
+            Coroutine judge = new Coroutine();
+            judging = new Judging(owners, judge);
+            OwnedSets sets = new OwnedSets(task.model(), orders -> judge.await(then -> owners.run(orders, then)));
+            judge.start("judge", () -> ClaimJudge.judge(task, sets), verdicts -> finish(true, verdicts));
+        }
+
+        @Override
+        public void stopped() {
+            finish(false, List.of());
+        }
+    }
 
     /** The outcome is held back until {@code freed} completes. */
     public Coordinator(Session session, Assignment assignment, CheckpointLog log, CompletableFuture<Void> freed) {
@@ -87,7 +115,7 @@ public final class Coordinator extends Actor {
         int useful = session.space().usefulOwners(manifest.pendingWork());
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
-                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, this::finish);
+                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
         int workers = options.spread() > 0 || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : 1;
         roster.enlist(
                 handle.members(),
@@ -99,6 +127,9 @@ public final class Coordinator extends Actor {
         heardNanos = session.nanoTime();
         ledger.record(status);
         checkpoints.record(status);
+        if (judging != null) {
+            judging.owners().record(status);
+        }
         for (Note note : status.notes()) {
             if (note instanceof Note.Lost lost) {
                 recovery.record(lost);
@@ -139,7 +170,10 @@ public final class Coordinator extends Actor {
             handle.show(ledger.counting(
                     session.nanoTime() - heardNanos, handle.progress().usefulCores()));
         }
-        if (searching && handle.suspending() && handle.progress().phase() == Progress.Phase.RESTORING) {
+        if (searching
+                && handle.suspending()
+                && (handle.progress().phase() == Progress.Phase.RESTORING
+                        || (judging != null && !checkpoints.busy()))) {
             throw new InterruptedAttemptException("suspended");
         }
         if (searching && restart != null) {
@@ -162,6 +196,7 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
+        endJudging();
         checkpoints.abandonDraft();
         roster.dismissAll(() -> {
             // What the workers noted as they left is of no concern to the new ones.
@@ -171,7 +206,7 @@ public final class Coordinator extends Actor {
     }
 
     /** No worker is needed for the paths, so none is waited for, and no fault of theirs matters any more. */
-    private void finish(boolean complete) {
+    private void finish(boolean complete, List<Verdict> verdicts) {
         searching = false;
         if (!complete) {
             paths().close();
@@ -181,7 +216,7 @@ public final class Coordinator extends Actor {
         trace(goals, Long.MAX_VALUE, witnesses -> {
             leave();
             handle.complete(
-                    new Outcome(complete, shares, witnesses, ledger.work()),
+                    new Outcome(complete, shares, witnesses, ledger.work(), verdicts),
                     complete ? ledger.markingLists() : List.of());
         });
     }
@@ -198,6 +233,7 @@ public final class Coordinator extends Actor {
         failure.sightings().forEach(ledger::add);
         if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
                 && failure.sender() != Seat.COORDINATOR
+                && session.space().task().claims().isEmpty()
                 && spill.ranOutOfMemory(handle.progress())) {
             restartWith(() -> recovery.findNewest(this::startFrom));
             return;
@@ -212,6 +248,7 @@ public final class Coordinator extends Actor {
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
+        endJudging();
         handle.show(ledger.traced(0));
         Runnable begin = () -> {
             waves.cancelAll();
@@ -238,7 +275,15 @@ public final class Coordinator extends Actor {
         handle.fail(cause instanceof NoVerdictException limit ? limit.withWitnesses(found) : cause);
     }
 
+    private void endJudging() {
+        if (judging != null) {
+            judging.judge().close();
+            judging = null;
+        }
+    }
+
     private void leave() {
+        endJudging();
         searching = false;
         roster.dismissAll(() -> {});
         if (paths != null) {

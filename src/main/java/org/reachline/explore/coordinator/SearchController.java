@@ -62,11 +62,12 @@ final class SearchController {
     private long savedNanos;
     private long savingNanos;
     private long earlierSavingNanos;
+    private boolean savedAtEnd;
 
     /** While shards move, one wave may count some of them twice. */
     private boolean moving;
 
-    /** What lasts for the whole attempt. {@code finish} is told whether every state was counted. */
+    /** What lasts for the whole attempt. */
     record Parts(
             Waves waves,
             Roster roster,
@@ -77,9 +78,11 @@ final class SearchController {
             Finish finish) {}
 
     /** What follows the search. */
-    @FunctionalInterface
     interface Finish {
-        void accept(boolean complete);
+        void counted(CountedOwners owners);
+
+        /** The search was told to stop at its first fault, and has met one. */
+        void stopped();
     }
 
     /** The roster has a ready worker. */
@@ -145,7 +148,7 @@ final class SearchController {
         boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
         poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, status -> {
             if (options.failFast() && !parts.ledger().faults().isEmpty()) {
-                parts.finish().accept(false);
+                parts.finish().stopped();
             } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
                 poller.settle(cut -> {
                     if (cut.pendingMarkings() == 0) {
@@ -334,8 +337,22 @@ final class SearchController {
         poller.poll(Order.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
+    /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
+    private boolean savesBeforeClaims() {
+        return !session.space().task().claims().isEmpty()
+                && !savedAtEnd
+                && !parts.checkpoints().busy()
+                && session.nanoTime() - savedNanos
+                        >= Math.max(
+                                TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
+                                LEAST_SEARCHING_PER_SAVING * savingNanos);
+    }
+
     private void beginCounting() {
-        if (options.reuse() && options.method() == CheckOptions.Method.AUTO) {
+        if (savesBeforeClaims()) {
+            savedAtEnd = true;
+            save();
+        } else if (options.reuse() && options.method() == CheckOptions.Method.AUTO) {
             List<Seat> owners = balancer.current().owners();
             int mostBytes = Math.min(MOST_LISTED_BYTES, LISTING_IMBALANCE * MOST_LISTED_BYTES / owners.size());
             parts.waves().send(owners, new Order.ListMarkings(mostBytes), _ -> count());
@@ -348,7 +365,7 @@ final class SearchController {
         phase = Progress.Phase.COUNTING;
         poller.poll(Order.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
-                parts.finish().accept(true);
+                parts.finish().counted(new CountedOwners(parts, poller, balancer.current()));
             } else {
                 poller.afterPause(this::count);
             }

@@ -6,6 +6,7 @@ import org.reachline.graph.Tally;
 import org.reachline.model.State;
 import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sample;
+import org.reachline.shard.SetOrder;
 import org.reachline.shard.Sighting;
 import org.reachline.transport.Peer;
 
@@ -40,6 +41,9 @@ public sealed interface Note {
 
     /** All the markings that a worker owns. */
     record Listed(List<MarkingList> markings) implements Note {}
+
+    /** A worker's answer to an order on sets. */
+    record Answered(SetOrder.Answer answer) implements Note {}
 
     /** A worker has counted all that it owns. */
     record Counted(List<Tally> tallies) implements Note {}

@@ -3,6 +3,7 @@ package org.reachline.explore.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.shard.SetOrder;
 import org.reachline.shard.ShardMap;
 
 /** What a wave tells each worker to do before it reports. */
@@ -39,6 +40,12 @@ public sealed interface Order {
 
     /** Before counting: makes each owner list its markings as it counts, unless that takes more than some bytes. */
     record ListMarkings(int mostBytes) implements Order {}
+
+    /** After counting: begins an epoch with the same map, in which the owners work on sets of their states. */
+    record TurnBackward(Assign assignment) implements Order {}
+
+    /** After that, at a consistent cut: the worker holds, and carries out these orders whenever it is to expand. */
+    record OnSets(List<SetOrder> orders) implements Order {}
 
     /** Frees everything and ends the worker. */
     record Leave() implements Order {}

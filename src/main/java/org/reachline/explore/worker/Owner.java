@@ -17,6 +17,8 @@ import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.worker.Timekeeper.Activity;
 import org.reachline.graph.OutgrownException;
+import org.reachline.shard.BackwardShards;
+import org.reachline.shard.SetOrder;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
 
@@ -26,7 +28,6 @@ final class Owner implements AutoCloseable {
     private final Actor worker;
     private final Seat seat;
     private final BiConsumer<Seat, Message> network;
-    private final Shards shards;
     private final FileSeries log;
     private final boolean needsRounds;
     private final List<Note> notes = new ArrayList<>();
@@ -35,6 +36,7 @@ final class Owner implements AutoCloseable {
     private final List<Message.Bundle> early = new ArrayList<>();
 
     private final Timekeeper time;
+    private Shards shards;
     private @Nullable Rounds rounds;
     private @Nullable Exchange exchange;
     private @Nullable CheckpointReader reader;
@@ -79,6 +81,14 @@ final class Owner implements AutoCloseable {
                         seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
             case Order.ListMarkings list -> shards.listWhileCounting(list.mostBytes());
             case Order.Save save -> save(save, exchange.owners());
+            case Order.TurnBackward(Order.Assign assignment) -> {
+                shards = owning
+                        ? shards.turnBackward(
+                                assignment.map(), assignment.owners().indexOf(seat))
+                        : shards;
+                assign(assignment);
+            }
+            case Order.OnSets(List<SetOrder> orders) -> take(orders);
             case Order.Join _, Order.Assign _, Order.Leave _ -> {}
         }
     }
@@ -193,6 +203,9 @@ final class Owner implements AutoCloseable {
     Status status(long networkBytes) {
         chargeTime();
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
+        if (shards instanceof BackwardShards backward) {
+            backward.takeAnswers().forEach(answer -> notes.add(new Note.Answered(answer)));
+        }
         boolean unsettled = shards.hasOutgoing()
                 || !shards.settled()
                 || (reader != null && !reader.finished())
@@ -228,6 +241,17 @@ final class Owner implements AutoCloseable {
             List<Message.Bundle> waiting = List.copyOf(early);
             early.clear();
             waiting.forEach(this::accept);
+        }
+    }
+
+    /** Most orders on a small graph are done at once, and answered by the same wave. */
+    private void take(List<SetOrder> orders) {
+        phase = Order.Phase.HOLD;
+        if (shards instanceof BackwardShards backward) {
+            backward.obey(orders);
+            if (!orders.getLast().needsBatches()) {
+                expand();
+            }
         }
     }
 

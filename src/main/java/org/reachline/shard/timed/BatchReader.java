@@ -35,6 +35,10 @@ final class BatchReader implements ClockSets.Roots {
         in = batch;
     }
 
+    boolean hasMore() {
+        return !in.atEnd();
+    }
+
     /** Replaces some markings by the next few of the batch, with their pending sets and their visited sets, all interned. */
     void readSome(StateSets into, int[] visited) {
         long before = diagrams.work();

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
+import org.reachline.shard.BackwardShards;
 import org.reachline.shard.BitCensus;
 import org.reachline.shard.MarkingList;
 import org.reachline.shard.MemoryShards;
@@ -36,7 +37,7 @@ final class ClockSetShards implements MemoryShards {
     private static final int WORK_PER_MOVE = 2;
 
     /** Cheap visits are made many at once, so that their waits for memory overlap. */
-    private static final long WORK_AT_ONCE = 5_000;
+    static final long WORK_AT_ONCE = 5_000;
 
     private final Portions portions;
     private final MemoryAccount memory;
@@ -238,6 +239,11 @@ final class ClockSetShards implements MemoryShards {
             lister.add(sources, index, goals.seekStandstill(index));
         }
         return adapt(sources.size, diagrams.work() - before);
+    }
+
+    @Override
+    public BackwardShards turnBackward(ShardMap map, int self) {
+        return BackwardClockSets.of(this, graph, store, memory, map, self, portions);
     }
 
     @Override

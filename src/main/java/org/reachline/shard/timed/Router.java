@@ -1,9 +1,7 @@
 package org.reachline.shard.timed;
 
-import static java.util.Objects.requireNonNull;
 import static org.reachline.clocks.Sets.EMPTY;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -13,7 +11,6 @@ import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.SliceTree;
-import org.reachline.store.NumberReader;
 import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.LabelledSets;
 import org.reachline.symbolic.Moves;
@@ -42,7 +39,7 @@ final class Router implements ClockSets.Roots {
 
     private final StateSets arrived;
     private final int[] arrivedVisited = new int[StateSets.CAPACITY];
-    private final Int2ObjectOpenHashMap<BatchReader> readersBySender = new Int2ObjectOpenHashMap<>();
+    private final BatchReaders readers;
 
     /** The groups that still hold markings of shards which this owner has lost. */
     private final BitSet leavingGroups = new BitSet();
@@ -57,6 +54,7 @@ final class Router implements ClockSets.Roots {
         words = codec.words();
         sets = graph.sets();
         arrived = graph.newSources(StateSets.CAPACITY);
+        readers = new BatchReaders(sets, words);
         outbox = new Outbox(sets, words, batchBytes, memory);
     }
 
@@ -70,7 +68,7 @@ final class Router implements ClockSets.Roots {
         }
         owners = map.owners();
         self = newSelf;
-        readersBySender.clear();
+        readers.clear();
         outbox.assign(self);
         if (!leavingGroups.isEmpty()) {
             store.releasePending(this::isForeign, this::passOn);
@@ -101,15 +99,9 @@ final class Router implements ClockSets.Roots {
     }
 
     void absorb(byte[] batch) {
-        NumberReader in = new NumberReader(batch);
-        int sender = in.readInt() - 1;
-        BatchReader reader = in.readFlag() ? new BatchReader(sets, words) : requireNonNull(readersBySender.get(sender));
-        if (sender != BatchWriter.ALONE) {
-            readersBySender.put(sender, reader);
-        }
-        reader.open(in);
+        BatchReader reader = readers.open(batch);
         offers.markings = arrived.markings;
-        while (!in.atEnd()) {
+        while (reader.hasMore()) {
             reader.readSome(arrived, arrivedVisited);
             for (int index = 0; index < arrived.size; index++) {
                 int at = index * words;
@@ -154,7 +146,7 @@ final class Router implements ClockSets.Roots {
     @Override
     public void update(IntUnaryOperator keep) {
         outbox.update(keep);
-        readersBySender.values().forEach(reader -> reader.update(keep));
+        readers.update(keep);
     }
 
     /** Takes the marking that begins at {@code at} among those of the offers. */

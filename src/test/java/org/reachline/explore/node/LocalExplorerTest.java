@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.explore.Exploration;
 import org.reachline.graph.OutgrownException;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.property.ClaimJudge;
+import org.reachline.property.InterpretedSets;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.StateSpace;
@@ -23,8 +28,10 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
+import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
 
 class LocalExplorerTest {
@@ -49,6 +56,46 @@ class LocalExplorerTest {
                         explorer.start(task, OPTIONS, 2).outcome().join());
             }
         }
+    }
+
+    @Test
+    void judgesClaimsAsTheirDefinitionsDo() {
+        try (LocalExplorer explorer = explorer(memory)) {
+            for (long seed = 0; seed < Integer.getInteger("claims.seeds", 60); seed++) {
+                byte[] task = CanonicalTask.of(RandomClaims.task(seed)).bytes();
+                Outcomes.assertRight(
+                        CanonicalTask.decode(task),
+                        explorer.start(task, OPTIONS, 2).outcome().join());
+            }
+        }
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    /** The first limits that suffice have the sets collected again and again, also while batches are on their way. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void tooLittleMemoryGivesNoVerdictOnClaimsAndJustEnoughGivesTheRightOnes(int threads) {
+        byte[] bytes = CanonicalTask.of(RandomClaims.task(Models.parse(Models.PALLET_LOOP), threads))
+                .bytes();
+        Task task = CanonicalTask.decode(bytes);
+        Interpreter interpreter = new Interpreter(task.model());
+        List<Verdict> expected = ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()));
+        int refusals = 0;
+        for (long limit = 1 << 20, answers = 0; answers < 2; limit += limit / 4) {
+            try (LocalExplorer explorer = explorer(new MemoryPool(limit))) {
+                Outcome outcome = explorer.start(bytes, Grids.options(threads, Long.MAX_VALUE, 5_000), threads)
+                        .outcome()
+                        .join();
+                assertThat(outcome.verdicts())
+                        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("trace")
+                        .isEqualTo(expected);
+                answers++;
+            } catch (CompletionException refusal) {
+                assertThat(refusal).hasMessageContaining("out of memory");
+                refusals++;
+            }
+        }
+        assertThat(refusals).isPositive();
     }
 
     @ParameterizedTest

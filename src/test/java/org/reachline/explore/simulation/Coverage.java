@@ -16,6 +16,7 @@ import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Seat;
 import org.reachline.shard.timed.ClockSetSpace;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
@@ -38,7 +39,9 @@ final class Coverage {
         SPILLED,
         MOVED_SPILLED_SHARDS,
         DIVIDED_SPILLED_GROUP,
-        SAVED_SPILLED_SHARDS
+        SAVED_SPILLED_SHARDS,
+        JUDGED_ON_SEVERAL_NODES,
+        JUDGED_AGAIN
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
@@ -51,6 +54,7 @@ final class Coverage {
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
     private final Set<Long> inRounds = new HashSet<>();
+    private final Set<Long> judging = new HashSet<>();
     private final Map<Long, Order.Assign> assignments = new HashMap<>();
 
     Coverage(Simulation world) {
@@ -118,6 +122,10 @@ final class Coverage {
                     .filter(shard -> owners[shard] != owners[shard - 1])
                     .count();
             note(Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, changes > 0 && changes < owners.length / 16);
+        } else if (order instanceof Order.TurnBackward(Order.Assign counted)) {
+            judging.add(envelope.attempt());
+            note(Feature.JUDGED_ON_SEVERAL_NODES, Seat.nodesOf(counted.owners()).size() > 1);
+            note(Feature.JUDGED_AGAIN, judging.size() > 1);
         } else if (order instanceof Order.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
         } else if (order instanceof Order.Assign next) {

@@ -16,6 +16,7 @@ import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +89,25 @@ class SimulationTest {
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.WIDENED_TIMED)).isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void everyVerdictIsRightWhateverFails() {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        int seeds = SEEDS / 8;
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                        .parallel()
+                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, withClaims(seed), 0), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(reached.count(Coverage.Feature.JUDGED_ON_SEVERAL_NODES)).isGreaterThanOrEqualTo(seeds / 8);
+        assertThat(reached.count(Coverage.Feature.JUDGED_AGAIN)).isGreaterThanOrEqualTo(seeds / 16);
+    }
+
+    /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */
+    private static Task withClaims(long seed) {
+        Task task = seed % 4 == 0 ? RandomClaims.task(SmallLines.task(seed).model(), seed) : RandomClaims.task(seed);
+        return new Task(task.model(), task.entries(), false, task.claims().subList(0, 3));
     }
 
     @Test

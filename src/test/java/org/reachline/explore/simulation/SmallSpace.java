@@ -23,7 +23,8 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
     static SmallSpace of(Task task, long bytesPerState, SplittableRandom random) {
         Portions portions = new Portions(2 << random.nextInt(7), 32 << random.nextInt(8));
-        Optional<Task> untimed = random.nextInt(3) > 0 ? Optional.empty() : UntimedTasks.of(task);
+        Optional<Task> untimed =
+                random.nextInt(3) > 0 || !task.claims().isEmpty() ? Optional.empty() : UntimedTasks.of(task);
         StateSpace real = untimed.<StateSpace>map(packable -> new PackedSpace(
                         packable,
                         new TightGraphs(new PackedGraphs(packable, Store.NONE), Math.max(0, random.nextInt(-2, 3))),

@@ -29,26 +29,7 @@ import org.reachline.testing.PlainExplorer;
 
 /** One model with thousands of markings and of sets, against the interpreter. */
 class ClockSetShardsTest {
-    private static final Task LOOP = Task.of(Models.parse("""
-            module Station(free, loaded, lo, hi) {
-              input condition ahead
-              input event in_good, in_bad
-              output event out_good = send_good
-              output event out_bad = send_bad
-              output condition clear = vacant
-              place vacant = free, working, leaving = loaded, good = loaded, bad
-              transition get_good : vacant -> working + good on in_good
-              transition get_bad : vacant -> working + bad on in_bad
-              transition finish : working[lo, hi] -> leaving
-              transition spoil : working[hi, hi] + good -> leaving + bad
-              transition mend : working[lo, lo] + bad -> leaving + good
-              transition send_good : leaving + good -> vacant when ahead
-              transition send_bad : leaving + bad -> vacant when ahead }
-            configuration Loop {
-              instance s0 : Station(0, 1, 3, 7) instance s1 : Station(0, 1, 4, 6) instance s2 : Station(0, 1, 2, 8)
-              instance s3 : Station(1, 0, 5, 7) instance s4 : Station(0, 1, 3, 6) instance s5 : Station(1, 0, 4, 9)
-              instance s6 : Station(1, 0, 2, 5)
-              %s }""".formatted(wires(7))));
+    private static final Task LOOP = Task.of(Models.parse(Models.PALLET_LOOP));
 
     private static final long AMPLE_BYTES = 256 << 20;
     private static List<Long> expected;
@@ -215,15 +196,5 @@ class ClockSetShardsTest {
         }
         Tally sum = all.stream().reduce(Tally::plus).orElseThrow();
         return List.of(sum.states(), sum.edges());
-    }
-
-    private static String wires(int stations) {
-        StringBuilder wires = new StringBuilder();
-        for (int station = 0; station < stations; station++) {
-            wires.append(
-                    "connect s%1$d.out_good -> s%2$d.in_good connect s%1$d.out_bad -> s%2$d.in_bad connect s%2$d.clear -> s%1$d.ahead\n"
-                            .formatted(station, (station + 1) % stations));
-        }
-        return wires.toString();
     }
 }

@@ -1,0 +1,72 @@
+package org.reachline.explore.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Status;
+import org.reachline.shard.SetOrder;
+
+/**
+ * Has the owners of a finished count carry out {@link SetOrder}s, one list at a time. Their shards stay where they are. If a node
+ * is lost, the next attempt counts from the last checkpoint and gives its orders again. Used by the coordinator's thread.
+ */
+final class CountedOwners {
+    private final SearchController.Parts parts;
+    private final Poller poller;
+    private final Order.Assign assignment;
+    private final List<SetOrder.Answer> answers = new ArrayList<>();
+    private boolean turned;
+
+    CountedOwners(SearchController.Parts parts, Poller poller, Order.Assign counted) {
+        this.parts = parts;
+        this.poller = poller;
+        assignment = new Order.Assign(counted.epoch() + 1, counted.owners(), counted.map());
+    }
+
+    /** Gives all the answers to some orders, once they are done. A search for a path is done with its first answer. */
+    void run(List<SetOrder> orders, Consumer<List<SetOrder.Answer>> then) {
+        if (!turned) {
+            turned = true;
+            parts.waves().send(parts.roster().ready(), new Order.TurnBackward(assignment), _ -> run(orders, then));
+            return;
+        }
+        SetOrder last = orders.getLast();
+        parts.waves().send(parts.roster().ready(), new Order.OnSets(orders), status -> {
+            if (status.pendingMarkings() > 0 || last.needsBatches()) {
+                work(last, then);
+            } else {
+                finish(then);
+            }
+        });
+    }
+
+    /** Hears of the answer to every wave. */
+    void record(Status status) {
+        status.notesOf(Note.Answered.class).forEach(note -> answers.add(note.answer()));
+    }
+
+    private void work(SetOrder last, Consumer<List<SetOrder.Answer>> then) {
+        poller.poll(Order.Phase.EXPAND, status -> {
+            boolean found = last instanceof SetOrder.Seek && !answers.isEmpty();
+            if (found || (status.pendingMarkings() == 0 && parts.ledger().seemsSettled())) {
+                poller.settle(cut -> {
+                    if (found || cut.pendingMarkings() == 0) {
+                        finish(then);
+                    } else {
+                        work(last, then);
+                    }
+                });
+            } else {
+                poller.afterPause(() -> work(last, then));
+            }
+        });
+    }
+
+    private void finish(Consumer<List<SetOrder.Answer>> then) {
+        List<SetOrder.Answer> given = List.copyOf(answers);
+        answers.clear();
+        then.accept(given);
+    }
+}

@@ -1,0 +1,138 @@
+package org.reachline.explore.coordinator;
+
+import static com.google.common.collect.Iterables.getOnlyElement;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.property.ReachableSets;
+import org.reachline.property.SetOperation;
+import org.reachline.shard.SetOrder;
+import org.reachline.task.Witness;
+
+/**
+ * Sets of states that lie with their owners. Only counts and single states ever reach the coordinator. Orders that need no
+ * answer wait for the next one that does, and share its wave.
+ */
+final class OwnedSets implements ReachableSets {
+    private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
+    private final Interpreter interpreter;
+    private final List<SetOrder> waiting = new ArrayList<>();
+    private boolean linked;
+
+    /** Stays are sets too. They count downward, and so keep clear of the caller's numbers. */
+    private int lastStays;
+
+    /** {@code owners} blocks until some orders are done, and returns the answers. */
+    OwnedSets(Model model, Function<List<SetOrder>, List<SetOrder.Answer>> owners) {
+        this.owners = owners;
+        interpreter = new Interpreter(model);
+    }
+
+    @Override
+    public void compute(int set, SetOperation operation) {
+        tell(new SetOrder.Compute(set, operation));
+    }
+
+    @Override
+    public void release(int set) {
+        tell(new SetOrder.Release(set));
+    }
+
+    @Override
+    public BigInteger count(int set) {
+        return BigInteger.valueOf(numbers(new SetOrder.Count(set), Math::addExact)[0]);
+    }
+
+    @Override
+    public BitSet members(int set, List<State> states) {
+        long[] found = numbers(new SetOrder.LookUp(set, List.copyOf(states)), Math::max);
+        BitSet members = new BitSet();
+        IntStream.range(0, found.length).filter(index -> found[index] != 0).forEach(members::set);
+        return members;
+    }
+
+    @Override
+    public Optional<List<Move>> path(State start, int through, int goal) {
+        if (ask(new SetOrder.Seek(List.of(start), through, goal)).stream()
+                .allMatch(answer -> answer.states().isEmpty())) {
+            return Optional.empty();
+        }
+        List<Move> moves = new ArrayList<>();
+        for (State end = start; moves.size() <= Witness.MAX_MOVES; ) {
+            List<State> further = getOnlyElement(ask(new SetOrder.Walk(end))).states();
+            if (further.isEmpty()) {
+                break;
+            }
+            for (State next : further) {
+                moves.add(interpreter.moveBetween(end, next).orElseThrow());
+                end = next;
+            }
+        }
+        return Optional.of(moves);
+    }
+
+    @Override
+    public Stays stays(int within) {
+        int stays = --lastStays;
+        tell(new SetOrder.Stays(stays, within));
+        return new Stays() {
+            @Override
+            public long longest(int subset) {
+                return numbers(new SetOrder.Longest(stays, subset), Math::max)[0];
+            }
+
+            @Override
+            public void computeLasting(int set, long time) {
+                tell(new SetOrder.Lasting(set, stays, time));
+            }
+
+            @Override
+            public long[] from(List<State> states) {
+                return numbers(new SetOrder.LookUp(stays, List.copyOf(states)), Math::max);
+            }
+
+            @Override
+            public void close() {
+                release(stays);
+            }
+        };
+    }
+
+    private long[] numbers(SetOrder question, LongBinaryOperator combine) {
+        List<SetOrder.Answer> answers = ask(question);
+        long[] total = new long[answers.getFirst().numbers().length];
+        answers.forEach(
+                answer -> Arrays.setAll(total, index -> combine.applyAsLong(total[index], answer.numbers()[index])));
+        return total;
+    }
+
+    private void tell(SetOrder order) {
+        if (order.needsBatches()) {
+            ask(order);
+        } else {
+            waiting.add(order);
+        }
+    }
+
+    private List<SetOrder.Answer> ask(SetOrder order) {
+        if (order.needsBatches() && !linked) {
+            linked = true;
+            ask(new SetOrder.Link());
+        }
+        waiting.add(order);
+        List<SetOrder> orders = List.copyOf(waiting);
+        waiting.clear();
+        return owners.apply(orders);
+    }
+}

@@ -1,0 +1,361 @@
+package org.reachline.shard.timed;
+
+import static java.util.Objects.requireNonNull;
+import static org.reachline.clocks.Sets.EMPTY;
+
+import com.google.common.collect.Iterables;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.clocks.ClockSets;
+import org.reachline.model.State;
+import org.reachline.property.ReachableSets;
+import org.reachline.property.SetOperation;
+import org.reachline.shard.BackwardShards;
+import org.reachline.shard.Portions;
+import org.reachline.shard.SetOrder;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.symbolic.Preimages;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.task.MemoryAccount;
+
+/**
+ * Carries out one owner's {@link SetOrder}s. A set of states is an array with a set of clock values for each marking of a {@link
+ * MarkingGraph}, all in the layout of that marking's visited set. An order is some <i>sweeps</i> over the markings, and if it needs
+ * batches, then a {@link BackwardPass}.
+ */
+final class BackwardClockSets implements BackwardShards {
+    /** Work is counted in words of new nodes. A marking and a move cost about this much besides. */
+    private static final int WORK_PER_STEP = 8;
+
+    private static final int MOST_STATES_OF_AN_ANSWER = 1_000;
+
+    /** The search for a path gives up once the room that is left is less than this part of what it holds. */
+    private static final int HELD_PER_ROOM = 3;
+
+    private final Shards counted;
+    private final BackwardPass.Ground ground;
+    private final SetGraph graph;
+    private final MarkingGraph markings;
+    private final ClockSets diagrams;
+    private final MemoryAccount memory;
+    private final Portions portions;
+    private final LocalOperations local;
+    private final Int2ObjectMap<int[]> sets = new Int2ObjectOpenHashMap<>();
+    private final IntSet timedSets = new IntOpenHashSet();
+    private final Queue<Sweep> sweeps = new ArrayDeque<>();
+    private final List<SetOrder.Answer> answers = new ArrayList<>();
+    private final ClockSets.Roots roots = this::update;
+    private final MarkingLinker linker;
+    private final BackwardMail mail;
+    private @Nullable BackwardPass pass;
+    /** The pass before, until its result is made. */
+    private @Nullable BackwardPass ending;
+
+    private int passSet;
+    private boolean passing;
+    private int swept;
+    private int turnsLeft = Integer.MAX_VALUE;
+
+    /** {@code step} takes the next marking that is to be swept, and returns the one after those that it has dealt with. */
+    private record Sweep(IntUnaryOperator step, Runnable end) {}
+
+    private BackwardClockSets(Shards counted, BackwardPass.Ground ground, short[] owners, int self, Portions portions) {
+        this.counted = counted;
+        this.ground = ground;
+        this.portions = portions;
+        graph = ground.graph();
+        markings = ground.markings();
+        memory = ground.memory();
+        diagrams = graph.sets().diagrams();
+        local = new LocalOperations(ground, this::setOf);
+        mail = new BackwardMail(ground, self, portions.batchBytes());
+        linker = new MarkingLinker(ground, owners, mail);
+    }
+
+    /** It takes over the parts of the counted shards, which are not searched any more. */
+    static BackwardShards of(
+            Shards counted,
+            SetGraph graph,
+            MarkingStore store,
+            MemoryAccount memory,
+            ShardMap map,
+            int self,
+            Portions portions) {
+        MarkingGraph markings = new MarkingGraph(graph.codec(), memory);
+        for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
+            markings.addOwn(cursor.markings, cursor.at, cursor.visited);
+        }
+        BackwardPass.Ground ground =
+                new BackwardPass.Ground(graph, markings, graph.newPreimages(), graph.newMoves(), memory);
+        return new BackwardClockSets(counted, ground, map.owners(), self, portions);
+    }
+
+    @Override
+    public void assign(ShardMap map, int self) {}
+
+    @Override
+    public void obey(List<SetOrder> orders) {
+        if (passing && pass instanceof PathPass) {
+            passing = false;
+        }
+        if (!(orders.getFirst() instanceof SetOrder.Walk)) {
+            endPass();
+        }
+        orders.forEach(this::plan);
+        turnsLeft = Integer.MAX_VALUE;
+    }
+
+    private void plan(SetOrder order) {
+        switch (order) {
+            case SetOrder.Link _ -> sweeps.add(new Sweep(linker::link, () -> {}));
+            case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
+            case SetOrder.Release(int set) -> then(() -> memory.free(sets.remove(set)));
+            case SetOrder.Stays(int set, int within) -> {
+                timedSets.add(set);
+                begin(set, new StayPass(ground, setOf(within)));
+            }
+            case SetOrder.Lasting(int set, int stays, long time) -> {
+                IntUnaryOperator timed = setOf(stays);
+                fill(set, marking -> ground.preimages().lasting(timed.applyAsInt(marking), time));
+            }
+            case SetOrder.Seek(List<State> starts, int through, int goal) ->
+                begin(ReachableSets.ALL, new PathPass(ground, starts, setOf(through), setOf(goal)));
+            case SetOrder.Walk(State from) -> then(() -> walk(from));
+            case SetOrder.Count(int set) -> {
+                IntUnaryOperator states = setOf(set);
+                reduce(marking -> diagrams.size(states.applyAsInt(marking)), Math::addExact);
+            }
+            case SetOrder.Longest(int stays, int subset) -> {
+                IntUnaryOperator timed = setOf(stays);
+                IntUnaryOperator states = setOf(subset);
+                reduce(marking -> longestTime(timed.applyAsInt(marking), states.applyAsInt(marking)), Math::max);
+            }
+            case SetOrder.LookUp(int set, List<State> states) ->
+                then(() -> answers.add(SetOrder.Answer.of(
+                        states.stream().mapToLong(state -> lookUp(set, state)).toArray())));
+        }
+    }
+
+    private void compute(int set, SetOperation operation) {
+        switch (operation) {
+            case SetOperation.Predecessors(int targets) ->
+                begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.ANY));
+            case SetOperation.ProgressPredecessors(int targets) ->
+                begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.POSITIVE));
+            case SetOperation.SomePath(int through, int goal) ->
+                begin(set, new SomePathPass(ground, setOf(through), setOf(goal)));
+            case SetOperation.EveryPath(int through, int goal) ->
+                begin(set, new EveryPathPass(ground, setOf(through), setOf(goal)));
+            default -> fill(set, local.of(operation));
+        }
+    }
+
+    /** The set need not be made until the function is first asked. */
+    private IntUnaryOperator setOf(int set) {
+        return set == ReachableSets.ALL
+                ? marking -> markings.visited.cells[marking]
+                : marking -> sets.get(set)[marking];
+    }
+
+    private void sweep(IntConsumer action, Runnable end) {
+        sweeps.add(new Sweep(
+                marking -> {
+                    action.accept(marking);
+                    return marking + 1;
+                },
+                end));
+    }
+
+    private void then(Runnable action) {
+        sweeps.add(new Sweep(_ -> markings.ownCount(), action));
+    }
+
+    private void fill(int set, IntUnaryOperator states) {
+        then(() -> sets.put(set, memory.newInts(markings.ownCount())));
+        sweep(marking -> sets.get(set)[marking] = diagrams.intern(states.applyAsInt(marking)), () -> {});
+    }
+
+    private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
+        long[] total = {0};
+        sweep(
+                marking -> total[0] = combine.applyAsLong(total[0], numberOf.applyAsLong(marking)),
+                () -> answers.add(SetOrder.Answer.of(total)));
+    }
+
+    /** Another owner may begin first, so the pass takes in news from now on. */
+    private void begin(int set, BackwardPass next) {
+        mail.beginPass();
+        pass = next;
+        passSet = set;
+        sweep(next::begin, () -> passing = true);
+    }
+
+    private void endPass() {
+        BackwardPass last = pass;
+        if (last != null) {
+            ending = last;
+            if (!(last instanceof PathPass)) {
+                fill(passSet, last::result);
+            }
+            then(() -> {
+                last.free();
+                ending = null;
+            });
+            pass = null;
+            passing = false;
+        }
+    }
+
+    private long longestTime(int timed, int states) {
+        return ground.preimages().longestTime(diagrams.backward().intersection(timed, states));
+    }
+
+    private long lookUp(int set, State state) {
+        int marking = markings.ownNumberOf(state);
+        int states = marking == MarkingGraph.ABSENT ? EMPTY : setOf(set).applyAsInt(marking);
+        if (states == EMPTY) {
+            return 0;
+        }
+        if (timedSets.contains(set)) {
+            return longestTime(states, graph.only(markings.visited.cells[marking], state));
+        }
+        return graph.contains(states, state) ? 1 : 0;
+    }
+
+    private void walk(State from) {
+        if (markings.ownNumberOf(from) == MarkingGraph.ABSENT) {
+            return;
+        }
+        List<State> path = new ArrayList<>();
+        for (State state = from; path.size() < MOST_STATES_OF_AN_ANSWER; path.add(state)) {
+            int marking = markings.ownNumberOf(state);
+            state = marking == MarkingGraph.ABSENT ? null : ((PathPass) requireNonNull(pass)).next(marking, state);
+            if (state == null) {
+                break;
+            }
+            diagrams.tidy();
+        }
+        answers.add(SetOrder.Answer.of(path));
+    }
+
+    @Override
+    public boolean expand() {
+        boolean any = hasWork();
+        long start = diagrams.work();
+        for (long steps = 0; hasWork() && steps * WORK_PER_STEP + diagrams.work() - start < portions.work(); ) {
+            graph.sets().collectIfDue(markings.count(), roots);
+            steps += sweeps.isEmpty() ? advancePass(requireNonNull(pass)) : advanceSweep();
+        }
+        return any;
+    }
+
+    private boolean hasWork() {
+        return !sweeps.isEmpty() || (turnsLeft > 0 && pendingInPass() > 0);
+    }
+
+    private int pendingInPass() {
+        return passing ? requireNonNull(pass).pendingCount() : 0;
+    }
+
+    private int advanceSweep() {
+        int first = swept;
+        if (first < markings.ownCount()) {
+            swept = sweeps.element().step().applyAsInt(first);
+        }
+        if (swept < markings.ownCount()) {
+            return swept - first;
+        }
+        swept = 0;
+        sweeps.remove().end().run();
+        return 1;
+    }
+
+    private int advancePass(BackwardPass running) {
+        turnsLeft -= turnsLeft == Integer.MAX_VALUE ? 0 : 1;
+        int moves = running.advance(mail);
+        if (running instanceof PathPass path) {
+            State reached = path.reached();
+            if (reached != null || memory.roomBytes() < memory.heldBytes() / HELD_PER_ROOM) {
+                answers.add(SetOrder.Answer.of(reached == null ? List.of() : List.of(reached)));
+                passing = false;
+            }
+        }
+        return 1 + moves;
+    }
+
+    /** A round takes the markings that are pending when it begins, so that their sets grow together. */
+    @Override
+    public void beginRound(boolean admit) {
+        turnsLeft = pendingInPass();
+    }
+
+    private void update(IntUnaryOperator keep) {
+        for (int[] column : Iterables.concat(List.of(markings.visited.cells), sets.values())) {
+            Arrays.setAll(column, marking -> keep.applyAsInt(column[marking]));
+        }
+        Stream.of(pass, ending, mail).filter(Objects::nonNull).forEach(holder -> holder.update(keep));
+    }
+
+    @Override
+    public void absorb(byte[] batch) {
+        graph.sets().collectIfDue(markings.count(), roots);
+        mail.absorb(batch, pass);
+    }
+
+    @Override
+    public List<SetOrder.Answer> takeAnswers() {
+        List<SetOrder.Answer> taken = List.copyOf(answers);
+        answers.clear();
+        return taken;
+    }
+
+    @Override
+    public boolean hasOutgoing() {
+        return !mail.outbox().isEmpty();
+    }
+
+    @Override
+    public boolean outgoingIsLarge() {
+        return mail.outbox().isLarge();
+    }
+
+    @Override
+    public void drain(Outlet outlet) {
+        mail.outbox().drain(outlet);
+    }
+
+    @Override
+    public long[] states() {
+        return counted.states();
+    }
+
+    @Override
+    public long pendingMarkings() {
+        return (long) sweeps.size() + pendingInPass();
+    }
+
+    @Override
+    public long memoryBytes() {
+        return memory.heldBytes();
+    }
+
+    @Override
+    public void close() {
+        counted.close();
+    }
+}

@@ -1,0 +1,147 @@
+package org.reachline.shard.timed;
+
+import static org.reachline.clocks.Sets.EMPTY;
+import static org.reachline.shard.timed.MarkingGraph.PAIR;
+import static org.reachline.symbolic.Preimages.EVERYTHING;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.reachline.clocks.BackwardSets;
+import org.reachline.clocks.ClockSets;
+import org.reachline.symbolic.LabelledSets;
+import org.reachline.symbolic.Moves;
+import org.reachline.symbolic.Preimages;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.task.MemoryAccount;
+
+/**
+ * One owner's part of a search that runs backwards through the counted states. One thread uses it at a time.
+ *
+ * <p>A marking has <i>pending</i> states. When its turn comes, those that are <i>news</i> are followed back along every move that enters
+ * it, and sent to its subscribers, where they are pending in their copies. The pass is over when nothing is pending anywhere.
+ * The order matters for speed only.
+ */
+abstract class BackwardPass implements ClockSets.Roots {
+    final MarkingGraph markings;
+    final Preimages preimages;
+    final ClockSets diagrams;
+    final BackwardSets backward;
+
+    private final LabelledSets sets;
+    private final MemoryAccount memory;
+    private final List<int[]> columns = new ArrayList<>();
+    private final int[] pending;
+
+    /** A ring of the markings that have pending states. */
+    private final int[] queue;
+
+    private int head;
+    private int size;
+
+    /** What all passes of an owner work on. */
+    record Ground(SetGraph graph, MarkingGraph markings, Preimages preimages, Moves moves, MemoryAccount memory) {}
+
+    /** Takes interned news for a copy that another owner has, with the {@link #summaryOf summary}. */
+    @FunctionalInterface
+    interface Mail {
+        void send(int owner, int copy, int summary, int news);
+    }
+
+    BackwardPass(Ground ground) {
+        markings = ground.markings();
+        preimages = ground.preimages();
+        sets = ground.graph().sets();
+        diagrams = sets.diagrams();
+        backward = diagrams.backward();
+        memory = ground.memory();
+        pending = newColumn();
+        queue = memory.newInts(pending.length);
+    }
+
+    /** Is called for each own marking before any has its turn. */
+    abstract void begin(int marking);
+
+    /** Takes the pending states of an own marking, and returns the news, interned. */
+    abstract int accept(int marking, int states);
+
+    /** Follows the news of a target back along a move. */
+    abstract void follow(int source, int effect, int target, int news);
+
+    /** Returns the set of an own marking, once the pass is over. */
+    abstract int result(int marking);
+
+    /** Returns an interned set that the subscribers of an own marking need besides its news. */
+    int summaryOf(int marking) {
+        return EMPTY;
+    }
+
+    void receive(int copy, int summary, int news) {
+        offer(copy, news);
+    }
+
+    /** Returns an empty set for each marking and copy. They last through collections, and so must be interned. */
+    final int[] newColumn() {
+        columns.add(memory.newInts(markings.count()));
+        return columns.getLast();
+    }
+
+    /** Adds to the pending states of a marking or copy. They may be {@link Preimages#EVERYTHING} for a copy. */
+    final void offer(int marking, int states) {
+        if (states == EMPTY) {
+            return;
+        }
+        int known = pending[marking];
+        if (known == EMPTY) {
+            queue[(int) ((head + (long) size++) % queue.length)] = marking;
+            pending[marking] = diagrams.intern(states);
+        } else {
+            pending[marking] = known == EVERYTHING || states == EVERYTHING ? EVERYTHING : sets.union(known, states);
+        }
+    }
+
+    final int pendingCount() {
+        return size;
+    }
+
+    /** Gives the next marking with pending states its turn, and returns how many moves enter it. */
+    final int advance(Mail mail) {
+        int marking = queue[head];
+        head = head + 1 == queue.length ? 0 : head + 1;
+        size--;
+        int news = pending[marking];
+        pending[marking] = EMPTY;
+        if (marking < markings.ownCount()) {
+            news = accept(marking, news);
+            MarkingGraph.Lists subscribers = markings.subscribers();
+            int[] cells = subscribers.cells();
+            for (int at = subscribers.first()[marking];
+                    news != EMPTY && at < subscribers.first()[marking + 1];
+                    at += PAIR) {
+                mail.send(cells[at], cells[at + 1], summaryOf(marking), news);
+            }
+        }
+        MarkingGraph.Lists entering = markings.entering();
+        int first = entering.first()[marking];
+        int limit = news == EMPTY ? first : entering.first()[marking + 1];
+        for (int at = first; at < limit; at += PAIR) {
+            follow(entering.cells()[at], entering.cells()[at + 1], marking, news);
+        }
+        return (limit - first) / PAIR;
+    }
+
+    final int sources(int marking, int set, int effect, int targets) {
+        return preimages.sources(set, markings.shapeOf(marking), effect, targets, Preimages.Delay.ANY);
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        columns.forEach(column -> Arrays.setAll(column, marking -> keep.applyAsInt(column[marking])));
+    }
+
+    void free() {
+        columns.forEach(memory::free);
+        memory.free(queue);
+    }
+}

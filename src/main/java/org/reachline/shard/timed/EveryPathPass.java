@@ -1,0 +1,53 @@
+package org.reachline.shard.timed;
+
+import static org.reachline.clocks.Sets.EMPTY;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.reachline.symbolic.Preimages;
+
+/**
+ * Finds the states from which every path leads through a set into a goal. A state becomes pending whenever one of its edges
+ * leads to news, and is news itself once none leads elsewhere.
+ */
+final class EveryPathPass extends SomePathPass {
+    /** The states of each marking and copy that are not news, as far as this owner has heard. */
+    private final int[] doubtful = newColumn();
+
+    /** Each state that a path may pass has an edge. */
+    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal) {
+        super(ground, through, goal);
+        Arrays.fill(doubtful, Preimages.EVERYTHING);
+    }
+
+    @Override
+    int accept(int marking, int states) {
+        int inGoal = backward.difference(states, left[marking]);
+        int sure = backward.intersection(states, left[marking]);
+        MarkingGraph.Lists leaving = markings.leaving();
+        for (int at = leaving.first()[marking];
+                sure != EMPTY && at < leaving.first()[marking + 1];
+                at += MarkingGraph.PAIR) {
+            sure = backward.difference(
+                    sure, sources(marking, sure, leaving.cells()[at + 1], doubtful[leaving.cells()[at]]));
+        }
+        int news = diagrams.intern(diagrams.union(inGoal, sure));
+        if (news == EMPTY) {
+            return EMPTY;
+        }
+        int before = doubtful[marking] == Preimages.EVERYTHING ? markings.visited.cells[marking] : doubtful[marking];
+        doubtful[marking] = diagrams.intern(backward.difference(before, news));
+        return super.accept(marking, news);
+    }
+
+    @Override
+    int summaryOf(int marking) {
+        return doubtful[marking];
+    }
+
+    @Override
+    void receive(int copy, int summary, int news) {
+        doubtful[copy] = summary;
+        offer(copy, news);
+    }
+}

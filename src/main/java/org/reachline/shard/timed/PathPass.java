@@ -1,0 +1,116 @@
+package org.reachline.shard.timed;
+
+import static org.reachline.clocks.Sets.EMPTY;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.State;
+import org.reachline.symbolic.Moves;
+import org.reachline.symbolic.SetGraph;
+import org.reachline.symbolic.StateSets;
+
+/**
+ * Searches back from a goal until it meets a start, and then follows its own steps forwards.
+ *
+ * <p>It logs why states became pending: they have an edge into some news of a target. Those were pending earlier, also if
+ * another owner has them, so a walk from any logged state ends at the goal, and reads each owner's log once, from its end.
+ */
+final class PathPass extends SomePathPass {
+    private static final int SOURCE = 0;
+    private static final int STATES = 1;
+    private static final int TARGET = 2;
+    private static final int NEWS = 3;
+    private static final int ENTRY_INTS = 4;
+
+    private final SetGraph graph;
+    private final IntUnaryOperator goal;
+    private final IntColumn log;
+    private final Int2ObjectMap<State> starts = new Int2ObjectOpenHashMap<>();
+    private final StateSets source;
+    private final Moves moves;
+    private @Nullable State reached;
+
+    /** The starts are reachable, and their markings differ. */
+    PathPass(Ground ground, List<State> starts, IntUnaryOperator through, IntUnaryOperator goal) {
+        super(ground, through, goal);
+        this.goal = goal;
+        graph = ground.graph();
+        log = new IntColumn(ground.memory());
+        source = graph.newSources(1);
+        moves = ground.moves();
+        starts.forEach(start -> this.starts.put(markings.ownNumberOf(start), start));
+    }
+
+    /** Returns a start that has a path, once that is known. */
+    @Nullable
+    State reached() {
+        return reached;
+    }
+
+    @Override
+    int accept(int marking, int states) {
+        State start = starts.get(marking);
+        if (start != null && graph.contains(states, start)) {
+            reached = start;
+        }
+        super.accept(marking, states);
+        return states;
+    }
+
+    @Override
+    void follow(int from, int effect, int target, int news) {
+        int states = diagrams.intern(sources(from, left[from], effect, news));
+        if (states != EMPTY) {
+            log.add(from);
+            log.add(states);
+            log.add(target);
+            log.add(news);
+            offer(from, states);
+        }
+    }
+
+    /** Returns the state that follows one of an own marking on its path, unless it is in the goal. */
+    @Nullable
+    State next(int marking, State state) {
+        if (goal.applyAsInt(marking) != EMPTY && graph.contains(goal.applyAsInt(marking), state)) {
+            return null;
+        }
+        do {
+            log.size -= ENTRY_INTS;
+        } while (log.cells[log.size + SOURCE] != marking || !graph.contains(log.cells[log.size + STATES], state));
+        int at = log.cells[log.size + TARGET] * markings.words;
+        source.size = 0;
+        source.add(markings.markings(), marking * markings.words, graph.only(markings.visited.cells[marking], state));
+        graph.findMoves(source, moves);
+        moves.retainTarget(source, Arrays.copyOfRange(markings.markings(), at, at + markings.words));
+        graph.findImages(source, moves);
+        for (int move = 0; move < moves.size; move++) {
+            int common = preimages.common(moves.images[move], log.cells[log.size + NEWS]);
+            if (common != EMPTY) {
+                source.size = 0;
+                source.add(markings.markings(), at, common);
+                return graph.pick(source, 0, common, _ -> true);
+            }
+        }
+        throw new IllegalStateException("a state has no edge that its preimage had");
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        super.update(keep);
+        for (int entry = 0; entry < log.size; entry += ENTRY_INTS) {
+            log.cells[entry + STATES] = keep.applyAsInt(log.cells[entry + STATES]);
+            log.cells[entry + NEWS] = keep.applyAsInt(log.cells[entry + NEWS]);
+        }
+    }
+
+    @Override
+    void free() {
+        super.free();
+        log.free();
+    }
+}

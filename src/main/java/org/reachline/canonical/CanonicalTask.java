@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.canonical.TaskOrder.NetOrder;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.store.NumberWriter;
 import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
@@ -48,6 +50,13 @@ public final class CanonicalTask {
         return bytes;
     }
 
+    /** Returns a claim about the original task in this order, so that equal bytes mean the same claim. */
+    public byte[] bytesOf(Claim claim) {
+        NumberWriter out = new NumberWriter();
+        ClaimFormat.write(claim, order, out);
+        return out.toBytes();
+    }
+
     /** Turns an outcome of the decoded task into one of the original task. */
     public Outcome restore(Outcome outcome) {
         List<Share> shares = new ArrayList<>();
@@ -77,7 +86,8 @@ public final class CanonicalTask {
         return new Numbering(
                 order.configurations().originals(),
                 nets.stream().map(net -> net.places().originals()).toArray(int[][]::new),
-                nets.stream().map(net -> net.transitions().originals()).toArray(int[][]::new));
+                nets.stream().map(net -> net.transitions().originals()).toArray(int[][]::new),
+                order.switches().originals());
     }
 
     /** Turns transitions of the decoded task into those of an original configuration, ascending. */

@@ -7,5 +7,6 @@ package org.reachline.canonical;
  * @param configurations for each canonical configuration, the task's index of it
  * @param places for each canonical configuration and each of its canonical places, the task's index of that place
  * @param transitions likewise
+ * @param switches for each canonical switch, the task's index of it
  */
-public record Numbering(int[] configurations, int[][] places, int[][] transitions) {}
+public record Numbering(int[] configurations, int[][] places, int[][] transitions, int[] switches) {}

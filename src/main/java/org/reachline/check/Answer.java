@@ -35,7 +35,7 @@ public record Answer(Outcome outcome, Source source, List<ComponentUse> componen
         long entered = outcome.shares().stream()
                 .filter(share -> share.states().signum() > 0)
                 .count();
-        Work work = new Work(0, 0, 0, entered, 0, 0);
+        Work work = new Work(0, 0, 0, entered, 0, 0, outcome.work().savedMillis());
         return new Answer(outcome.withWork(work), Source.STORED, List.of());
     }
 }

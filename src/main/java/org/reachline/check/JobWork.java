@@ -5,7 +5,11 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.time.Duration;
 import org.reachline.task.Work;
 
-/** What a job really did, and the wall time that it took. */
+/**
+ * What a job really did, and the wall time that it took.
+ *
+ * @param savedCpuSeconds the processor time that it had taken to compute what came from the store instead
+ */
 @JsonNaming(SnakeCaseStrategy.class)
 public record JobWork(
         long exploredStates,
@@ -14,6 +18,7 @@ public record JobWork(
         long configurationsReused,
         long resumedStates,
         long bytesSent,
+        double savedCpuSeconds,
         double seconds) {
     public static JobWork of(Work work, Duration elapsed) {
         return new JobWork(
@@ -23,6 +28,7 @@ public record JobWork(
                 work.configurationsReused(),
                 work.resumedStates(),
                 work.bytesSent(),
+                work.savedMillis() / 1000.0,
                 elapsed.toMillis() / 1000.0);
     }
 }

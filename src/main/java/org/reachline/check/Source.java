@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 
 /** Where an answer came from. */
 public enum Source {
-    /** The result of an identical task, stored or under way, or the stored markings of one with the same dynamics. */
+    /** The result of an identical task, stored or under way, or the kept graph of one with the same dynamics. */
     @JsonProperty("stored")
     STORED,
     @JsonProperty("composed")

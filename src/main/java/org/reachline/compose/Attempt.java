@@ -60,8 +60,8 @@ final class Attempt {
         return searched;
     }
 
-    /** Returns an outcome whose work holds only the explored states. */
-    Outcome run(Task task, Function<Meter, List<LevelLayout>> layOut) {
+    /** Returns a composition without components, whose work holds only the explored states. */
+    Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
         Tuning tuning = workshop.tuning();
         try (meter) {
             List<LevelLayout> layouts = layOut.apply(meter);
@@ -80,7 +80,10 @@ final class Attempt {
                     .flatMap(layout -> layout.levels().stream())
                     .mapToLong(Level::exploredStates)
                     .sum();
-            return new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0));
+            return new Composition(
+                    new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0)),
+                    List.of(),
+                    new ComposedMarkings(symbolic, reachability));
         }
     }
 

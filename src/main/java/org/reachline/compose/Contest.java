@@ -40,7 +40,7 @@ final class Contest {
     private long nextChallenge;
     private long statesKnown;
     private boolean polling;
-    private @Nullable Outcome challengersOutcome;
+    private @Nullable Composition challengersOutcome;
 
     /** Unwinds an attempt that is no longer wanted. */
     private static final class Dismissed extends RuntimeException {
@@ -61,20 +61,22 @@ final class Contest {
 
     Composition run() {
         budget.poll(0);
-        Outcome outcome = null;
-        while (outcome == null) {
+        Composition won = null;
+        while (won == null) {
             try {
-                outcome = new Attempt(workshop, this::pollFavourite)
+                won = new Attempt(workshop, this::pollFavourite)
                         .run(task, meter -> layouts.build(favourite, meter, this::used));
             } catch (Dismissed _) {
-                outcome = challengersOutcome;
+                won = challengersOutcome;
             }
         }
+        Outcome outcome = won.outcome();
         long built = components.stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
         List<Witness> witnesses =
                 outcome.witnesses().stream().map(scale::stretch).toList();
-        return new Composition(new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components));
+        return new Composition(
+                new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components), won.markings());
     }
 
     private void used(Instance instance, boolean built) {
@@ -109,7 +111,7 @@ final class Contest {
         }
     }
 
-    private @Nullable Outcome outcomeOf(Standings.Trial trial) {
+    private @Nullable Composition outcomeOf(Standings.Trial trial) {
         // One that runs out of room stays last.
         standings.record(trial.layout(), trial.work(), BigInteger.ZERO);
         Attempt challenger = new Attempt(workshop, attempt -> {

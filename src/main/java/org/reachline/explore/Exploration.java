@@ -2,7 +2,7 @@ package org.reachline.explore;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.reachline.shard.MarkingList;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
@@ -23,10 +23,10 @@ public interface Exploration {
     }
 
     /**
-     * Returns, once the outcome is complete, lists that hold every reachable marking once. There are none if the task has
-     * no clocks or too many markings, or if its options forbid reuse or force a method.
+     * Returns, once the outcome is complete, diagrams that hold every reachable marking. There are none if they would
+     * have cost too much, or if the options forbid reuse.
      */
-    default List<MarkingList> markings() {
+    default List<MarkingDiagram> markings() {
         return List.of();
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.graph;
 
+import java.util.List;
+import org.reachline.markings.PackedField;
 import org.reachline.model.State;
 
 /**
@@ -32,6 +34,9 @@ public interface StateGraph {
 
     /** Returns the configuration of the state with this first word. */
     int configurationOf(long firstWord);
+
+    /** Returns the fields that hold the markings of a configuration. */
+    List<PackedField> fields(int configuration);
 
     Expander newExpander();
 }

@@ -123,29 +123,22 @@ public final class TextReport {
         String resumed = work.resumedStates() == 0
                 ? ""
                 : ", " + Words.count(work.resumedStates(), "state") + " from a checkpoint";
-        return String.format(Locale.ROOT, "%.2f s%s", work.seconds(), resumed);
+        String saved = work.savedCpuSeconds() < 1
+                ? ""
+                : String.format(Locale.ROOT, ", reuse saved %,.0f s of processor time", work.savedCpuSeconds());
+        return String.format(Locale.ROOT, "%.2f s%s%s", work.seconds(), resumed, saved);
     }
 
     private static String origin(Reuse reuse) {
         return switch (reuse.source()) {
             case NONE -> "";
             case STORED -> "reused";
-            case COMPOSED -> "composed" + spaces(reuse);
-            case EXPLORED -> "explored" + spaces(reuse);
+            case COMPOSED -> "composed" + changes(reuse);
+            case EXPLORED -> "explored" + changes(reuse);
         };
     }
 
-    private static String spaces(Reuse reuse) {
-        List<String> parts = new ArrayList<>();
-        if (!reuse.reused().isEmpty()) {
-            parts.add("reused " + Words.count(reuse.reused().size(), "module space"));
-        }
-        if (!reuse.rebuilt().isEmpty()) {
-            parts.add("built " + Words.count(reuse.rebuilt().size(), "module space"));
-        }
-        if (!reuse.changed().isEmpty()) {
-            parts.add("not checked before: " + Words.some(reuse.changed()));
-        }
-        return parts.isEmpty() ? "" : " (" + String.join("; ", parts) + ")";
+    private static String changes(Reuse reuse) {
+        return reuse.changed().isEmpty() ? "" : " (not checked before: " + Words.some(reuse.changed()) + ")";
     }
 }

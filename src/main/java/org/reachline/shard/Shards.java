@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.graph.Tally;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.task.NoVerdictException;
 
 /**
@@ -117,11 +118,11 @@ public interface Shards extends AutoCloseable {
                 NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: properties need all states in memory");
     }
 
-    /** Asks, before counting begins, for lists of the markings, unless they would take more than some bytes. */
-    default void listWhileCounting(int mostBytes) {}
+    /** Asks, before counting begins, for diagrams of the markings, unless those are too many or take too many bytes. */
+    default void listWhileCounting(long mostMarkings, int mostBytes) {}
 
-    /** Returns lists of all this owner's markings once they are counted, if they were asked for and could be made. */
-    default Optional<List<MarkingList>> markingLists() {
+    /** Returns diagrams of all this owner's markings once they are counted, if they were asked for and could be made. */
+    default Optional<List<MarkingDiagram>> markingLists() {
         return Optional.empty();
     }
 

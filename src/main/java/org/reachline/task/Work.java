@@ -1,14 +1,33 @@
 package org.reachline.task;
 
-/** What was really done to get an answer. */
+/**
+ * What was really done to get an answer.
+ *
+ * @param savedMillis the processor time that it had taken to compute what came from the store instead
+ */
 public record Work(
         long exploredStates,
         long componentsBuilt,
         long componentsReused,
         long configurationsReused,
         long resumedStates,
-        long bytesSent) {
+        long bytesSent,
+        long savedMillis) {
     public static final Work NONE = new Work(0, 0, 0, 0, 0, 0);
+
+    public Work(
+            long exploredStates,
+            long componentsBuilt,
+            long componentsReused,
+            long configurationsReused,
+            long resumedStates,
+            long bytesSent) {
+        this(exploredStates, componentsBuilt, componentsReused, configurationsReused, resumedStates, bytesSent, 0);
+    }
+
+    public static Work saving(long millis) {
+        return new Work(0, 0, 0, 0, 0, 0, millis);
+    }
 
     public Work plus(Work other) {
         return new Work(
@@ -17,6 +36,7 @@ public record Work(
                 componentsReused + other.componentsReused,
                 configurationsReused + other.configurationsReused,
                 resumedStates + other.resumedStates,
-                bytesSent + other.bytesSent);
+                bytesSent + other.bytesSent,
+                savedMillis + other.savedMillis);
     }
 }

@@ -38,7 +38,9 @@ public final class Compositions {
             int layout = number;
             outcomes.put(
                     "composed in layout " + layout,
-                    new Attempt(guided, _ -> {}).run(task, meter -> layouts.build(layout, meter, (_, _) -> {})));
+                    new Attempt(guided, _ -> {})
+                            .run(task, meter -> layouts.build(layout, meter, (_, _) -> {}))
+                            .outcome());
         }
         return outcomes;
     }

@@ -1,6 +1,8 @@
 package org.reachline.check.plan;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.canonical.Numbering;
 import org.reachline.model.Configuration;
@@ -9,23 +11,33 @@ import org.reachline.model.Switch;
 import org.reachline.task.Task;
 
 /**
- * What decides a task's reachable states: the task without its invariants, and without the switches that leave it,
+ * What decides a task's reachable states: the task without its invariants and claims, and without the switches that leave it,
  * unless they are urgent and so stop time.
  *
- * @param bytes the canonical form of that, in which neither has had any say
+ * @param bytes the canonical form of that, in which none of them has had any say
+ * @param claims the task's claims in that form's order
  */
-record Dynamics(byte[] bytes, Numbering numbering) {
+record Dynamics(byte[] bytes, Numbering numbering, List<byte[]> claims) {
     static Dynamics of(Task task) {
         Model model = task.model();
         List<Configuration> nets = model.configurations().stream()
                 .map(net -> new Configuration(
                         net.name(), net.places(), net.transitions(), List.of(), net.instances(), net.location()))
                 .toList();
-        List<Switch> relevant = model.switches().stream()
-                .filter(change -> change.target() != Switch.OUTSIDE || change.urgent())
-                .toList();
+        int[] indexes = IntStream.range(0, model.switches().size())
+                .filter(index -> model.switches().get(index).target() != Switch.OUTSIDE
+                        || model.switches().get(index).urgent())
+                .toArray();
+        List<Switch> relevant =
+                Arrays.stream(indexes).mapToObj(model.switches()::get).toList();
         CanonicalTask canonical = CanonicalTask.of(new Task(
                 new Model(nets, relevant, model.rules(), model.initial()), task.entries(), task.seeksStandstill()));
-        return new Dynamics(canonical.bytes(), canonical.numbering());
+        Numbering own = canonical.numbering();
+        int[] switches =
+                Arrays.stream(own.switches()).map(index -> indexes[index]).toArray();
+        return new Dynamics(
+                canonical.bytes(),
+                new Numbering(own.configurations(), own.places(), own.transitions(), switches),
+                task.claims().stream().map(canonical::bytesOf).toList());
     }
 }

@@ -1,14 +1,48 @@
 package org.reachline.check.plan;
 
+import java.math.BigInteger;
+import java.util.EnumMap;
 import java.util.List;
-import org.reachline.canonical.Numbering;
-import org.reachline.shard.MarkingList;
-import org.reachline.task.Share;
+import java.util.Map;
+import java.util.Optional;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.markings.MarkingDiagram.Kind;
+import org.reachline.markings.MarkingSet;
+import org.reachline.model.Formula;
 
-/**
- * All the reachable markings of a task that was searched to the end, and its counts, in that task's own indexes.
- *
- * @param task its canonical bytes
- * @param numbering how those indexes relate to the task's {@link Dynamics}
- */
-record KeptMarkings(byte[] task, Numbering numbering, List<Share> shares, List<MarkingList> lists) {}
+/** One configuration's diagrams in a kept graph, which are unpacked when a question first needs them. Not thread-safe. */
+final class KeptMarkings {
+    private final List<MarkingDiagram> diagrams;
+    private final int[] places;
+    private final Map<Kind, List<MarkingSet>> sets = new EnumMap<>(Kind.class);
+
+    /** {@code places} gives, for each place of the diagrams, the index that it has in questions and answers. */
+    KeptMarkings(List<MarkingDiagram> diagrams, int[] places) {
+        this.diagrams = diagrams;
+        this.places = places;
+    }
+
+    /** Whether the kinds besides {@link Kind#ALL} are known. */
+    boolean knowsRest() {
+        return diagrams.stream().noneMatch(diagram -> diagram.kind() == Kind.ALL_UNSORTED);
+    }
+
+    /** Returns a marking of some kind in which a formula holds. */
+    Optional<int[]> find(Kind kind, Formula formula) {
+        return setsOf(kind).stream().flatMap(set -> set.find(formula).stream()).findFirst();
+    }
+
+    /** Returns the number of states in which a formula holds. */
+    BigInteger count(Formula formula) {
+        return setsOf(Kind.ALL).stream().map(set -> set.count(formula)).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    private List<MarkingSet> setsOf(Kind kind) {
+        return sets.computeIfAbsent(
+                kind,
+                _ -> diagrams.stream()
+                        .filter(diagram -> (diagram.kind() == Kind.ALL_UNSORTED ? Kind.ALL : diagram.kind()) == kind)
+                        .map(diagram -> new MarkingSet(diagram, places))
+                        .toList());
+    }
+}

@@ -1,9 +1,12 @@
 package org.reachline.check.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -11,7 +14,7 @@ import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
-import org.reachline.shard.MarkingList;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Progress;
 
@@ -32,6 +35,7 @@ final class PlannedRun implements TaskRun {
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
     private volatile int expectedCores = 1;
+    private Supplier<List<MarkingDiagram>> composedMarkings = List::of;
     private SpareCore spareCore = SpareCore.NONE;
 
     /** What a core of the first member is kept for, and from which size of the group on. */
@@ -51,6 +55,8 @@ final class PlannedRun implements TaskRun {
     PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
         this.members = members;
         this.explorer = explorer;
+        // Others may hold the run for long after its end.
+        var _ = answer.whenComplete((_, _) -> composedMarkings = List::of);
     }
 
     @Override
@@ -88,7 +94,7 @@ final class PlannedRun implements TaskRun {
         return started == null ? queried : started.sightings();
     }
 
-    /** Takes the goals that stored markings meet. */
+    /** Takes the goals that a kept graph meets. */
     void showSightings(List<Sighting> found) {
         queried = found;
     }
@@ -181,9 +187,14 @@ final class PlannedRun implements TaskRun {
         return new Answer(explore().outcome().join(), Source.EXPLORED, List.of());
     }
 
-    List<MarkingList> markings() {
-        Exploration started = exploration;
-        return started == null ? List.of() : started.markings();
+    /** Takes the markings of a composition that has answered. */
+    void composed(Supplier<List<MarkingDiagram>> markings) {
+        composedMarkings = markings;
+    }
+
+    /** Returns the markings of whichever method has answered. */
+    Supplier<List<MarkingDiagram>> markings(Source source) {
+        return source == Source.COMPOSED ? composedMarkings : requireNonNull(exploration)::markings;
     }
 
     void stopExploring() {

@@ -29,11 +29,11 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
+import org.reachline.task.Work;
 
 /**
- * Answers tasks in this process: from a stored result, else from stored markings, else by whichever of composition and
- * search is first. The same
- * planner serves a local check and a node of a cluster. Thread-safe.
+ * Answers tasks in this process: from a stored result, else from a kept graph, else by whichever of composition and
+ * search is first. The same planner serves a local check and a node of a cluster. Thread-safe.
  *
  * <p>Each run has a thread of its own, so the caller limits how many are under way.
  */
@@ -43,19 +43,28 @@ public final class Planner implements AutoCloseable {
 
     private static final Duration COMPOSING_FOR_PATHS = Duration.ofSeconds(10);
 
+    /** A quicker task is as soon done again as its graph is read. */
+    private static final long LEAST_KEPT_MILLIS = 50;
+
     private final MemoryPool memory;
     private final StoredResults results;
     private final Composer composer;
-    private final MarkingReuse markings;
+    private final GraphReuse graphs;
+    private final long leastKeptMillis;
     private final TaskHistory history;
     private final ExecutorService planners = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
 
     public Planner(Store store, MemoryPool memory) {
+        this(store, memory, LEAST_KEPT_MILLIS);
+    }
+
+    Planner(Store store, MemoryPool memory, long leastKeptMillis) {
+        this.leastKeptMillis = leastKeptMillis;
         this.memory = memory;
         results = new StoredResults(store);
         composer = new Composer(store, memory);
-        markings = new MarkingReuse(results, memory);
+        graphs = new GraphReuse(results, memory);
         history = new TaskHistory(store);
     }
 
@@ -124,7 +133,7 @@ public final class Planner implements AutoCloseable {
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
             Answer answer = answer(task, options, run);
-            return stored.join().orElseGet(() -> keep(task, answer));
+            return stored.join().orElseGet(() -> keep(task, answer, run));
         } catch (RuntimeException failure) {
             run.stopExploring();
             return stored.join().orElseThrow(() -> failure);
@@ -136,9 +145,9 @@ public final class Planner implements AutoCloseable {
         CompletableFuture<Map<String, Long>> lookUp =
                 CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose(task, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
+            case COMPOSE -> compose(task, run, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
-            case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(bytes, task, options, run);
+            case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();
         judged(task, answer);
@@ -160,37 +169,39 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer keep(byte[] task, Answer answer) {
-        if (answer.outcome().definitive()) {
-            results.putOutcome(task, answer.outcome());
+    private Answer keep(byte[] task, Answer answer, PlannedRun run) {
+        Outcome outcome = answer.outcome();
+        boolean computed = answer.source() != Source.STORED;
+        long cpuMillis =
+                outcome.work().savedMillis() + (computed ? run.progress().cpuMillis() : 0);
+        if (outcome.definitive()) {
+            results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
+        }
+        if (outcome.complete() && computed && cpuMillis >= leastKeptMillis) {
+            graphs.keep(task, answer, cpuMillis, run.markings(answer.source()));
         }
         return answer;
     }
 
-    /** Only searches leave markings, so the store is asked for them only where a search has answered a similar task. */
-    private Answer choose(byte[] bytes, Task task, CheckOptions options, PlannedRun run) {
+    private Answer choose(Task task, CheckOptions options, PlannedRun run) {
         TaskProfile profile = TaskProfile.of(task);
-        Optional<Forecast> forecast = history.forecast(profile);
-        Optional<Answer> queried = forecast.filter(
-                        past -> !past.composed() && task.claims().isEmpty())
-                .flatMap(_ -> markings.answer(task, run));
+        CompletableFuture<Optional<Forecast>> forecast =
+                CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
+        Optional<Answer> queried = graphs.answer(task, run);
         if (queried.isPresent()) {
             Answer known = queried.orElseThrow();
             return known.outcome().definitive()
                     ? known
                     : composeForPaths(task, run).orElse(known);
         }
-        Answer answer = race(task, profile, forecast, options, run);
-        if (answer.source() == Source.EXPLORED) {
-            markings.keep(bytes, answer.outcome(), run.markings());
-        }
-        return answer;
+        return race(task, profile, forecast.join(), options, run);
     }
 
     /** A search would seek the paths in the same way and memory that have failed, but composition may need far less. */
     private Optional<Answer> composeForPaths(Task task, PlannedRun run) {
         try {
-            return Optional.of(compose(task, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS)));
+            return Optional.of(
+                    compose(task, run, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS)));
         } catch (RuntimeException | VirtualMachineError gaveUp) {
             run.throwIfCancelled();
             return Optional.empty();
@@ -201,7 +212,7 @@ public final class Planner implements AutoCloseable {
             Task task, TaskProfile profile, Optional<Forecast> forecast, CheckOptions options, PlannedRun run) {
         MethodRace race =
                 new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
-        Answer answer = race.decide(budget -> compose(task, budget));
+        Answer answer = race.decide(budget -> compose(task, run, budget));
         run.stopExploring();
         if (answer.outcome().complete()) {
             history.record(profile, race.forecast());
@@ -209,9 +220,10 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer compose(Task task, Budget budget) {
+    private Answer compose(Task task, PlannedRun run, Budget budget) {
         Composition composition = composer.compose(task, budget);
         composition.outcome().witnesses().forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
+        run.composed(composition.markings());
         return new Answer(composition.outcome(), Source.COMPOSED, composition.components());
     }
 }

@@ -16,12 +16,12 @@ import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 
 /**
- * The outcomes and markings in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
+ * The outcomes and graphs in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go
  * on in the background.
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] MARKINGS = "markings 2 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] GRAPH = "graph 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;
@@ -34,12 +34,18 @@ final class StoredResults implements AutoCloseable {
         return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
     }
 
-    Optional<KeptMarkings> markings(Dynamics dynamics) {
-        return store.get(Bytes.concat(MARKINGS, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptMarkings.class));
+    Optional<KeptGraph> graph(Dynamics dynamics) {
+        return store.get(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
     }
 
-    void putMarkings(Dynamics dynamics, KeptMarkings markings) {
-        store.put(Bytes.concat(MARKINGS, dynamics.bytes()), Cbor.write(markings));
+    /** Runs work that ends in {@link #storeGraph}, and that closing waits for. */
+    void inBackground(Runnable work) {
+        store.execute(work);
+    }
+
+    /** Blocks until it is stored. */
+    void storeGraph(Dynamics dynamics, KeptGraph graph) {
+        store.putNow(Bytes.concat(GRAPH, dynamics.bytes()), Cbor.write(graph));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */

@@ -8,6 +8,8 @@ import org.reachline.encoding.kernel.Picks;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.kernel.StateBlock;
 import org.reachline.encoding.structure.Basis;
+import org.reachline.markings.PackedField;
+import org.reachline.markings.PlaceGroup;
 import org.reachline.model.State;
 import org.reachline.semantics.Net;
 
@@ -106,6 +108,32 @@ final class FieldLayout implements BitLayout {
         for (Field.Implied field : implied) {
             marking[field.place()] = (int) field.equation().tokens(marking);
         }
+    }
+
+    /** An implied place gets its constant from its own field, and each term of its equation from one more. */
+    @Override
+    public List<PackedField> fields() {
+        List<PackedField> all = new ArrayList<>();
+        for (Stored stored : fields) {
+            int[] places = stored.field().places();
+            if (stored.field() instanceof Field.Implied(int _, int _, Basis.Equation equation)) {
+                all.add(stored.tokens().holding(new PlaceGroup(places, _ -> new long[] {equation.constant()})));
+                for (int index = 0; index < equation.sources().length; index++) {
+                    int source = equation.sources()[index];
+                    long factor = equation.factors()[index];
+                    all.add(slotOf(source).holding(new PlaceGroup(places, value ->
+                            new long[] {factor * tokens(source, value)})));
+                }
+            } else {
+                all.add(stored.tokens()
+                        .holding(new PlaceGroup(
+                                places,
+                                value -> Arrays.stream(places)
+                                        .mapToLong(place -> tokens(place, value))
+                                        .toArray())));
+            }
+        }
+        return all;
     }
 
     @Override

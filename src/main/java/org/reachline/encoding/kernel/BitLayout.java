@@ -1,5 +1,7 @@
 package org.reachline.encoding.kernel;
 
+import java.util.List;
+import org.reachline.markings.PackedField;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 
@@ -13,6 +15,9 @@ public interface BitLayout {
 
     /** Overwrites the marking of {@code state}. */
     void unpack(long[] states, int start, State state);
+
+    /** Returns the fields that together give every place its tokens. */
+    List<PackedField> fields();
 
     /** Adds a multiple of the tokens of a place in each state of a block to that state's sum. */
     void addTokens(int place, long factor, StateBlock block, long[] sums);

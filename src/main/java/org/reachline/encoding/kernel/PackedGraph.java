@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
+import org.reachline.markings.PackedField;
 import org.reachline.model.Invariant;
 import org.reachline.model.State;
 
@@ -62,6 +63,11 @@ public final class PackedGraph implements StateGraph {
     @Override
     public int configurationOf(long firstWord) {
         return packing.frame().configurationOf(firstWord);
+    }
+
+    @Override
+    public List<PackedField> fields(int configuration) {
+        return packing.layout(configuration).fields();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.reachline.encoding.kernel;
 
+import org.reachline.markings.PackedField;
+import org.reachline.markings.PlaceGroup;
+
 /** A run of at most 32 bits inside one word of a packed state. */
 public record Slot(int word, int shift, int width) {
     public long mask() {
@@ -14,6 +17,11 @@ public record Slot(int word, int shift, int width) {
     /** Sets a slot that holds 0 to a value that fits. */
     public void fill(long[] states, int start, long value) {
         states[start + word] |= value << shift;
+    }
+
+    /** Returns the slot as the field of a group of places. */
+    public PackedField holding(PlaceGroup group) {
+        return new PackedField(word * Long.SIZE + shift, width, group);
     }
 
     /** Hands out slots from low bits to high. */

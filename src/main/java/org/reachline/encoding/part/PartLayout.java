@@ -1,5 +1,6 @@
 package org.reachline.encoding.part;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import org.reachline.encoding.kernel.BitLayout;
 import org.reachline.encoding.kernel.ChunkTable;
 import org.reachline.encoding.kernel.Slot;
 import org.reachline.encoding.kernel.StateBlock;
+import org.reachline.markings.PackedField;
+import org.reachline.markings.PlaceGroup;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 
@@ -107,6 +110,18 @@ final class PartLayout implements BitLayout {
         for (int index = 0; index < slots.length; index++) {
             unpack(index, (int) slots[index].read(states, start), state);
         }
+    }
+
+    @Override
+    public List<PackedField> fields() {
+        return IntStream.range(0, slots.length)
+                .mapToObj(index -> slots[index].holding(new PlaceGroup(
+                        parts.get(index).places(),
+                        value -> Arrays.stream(
+                                        parts.get(index).states().get(value).marking())
+                                .asLongStream()
+                                .toArray())))
+                .toList();
     }
 
     @Override

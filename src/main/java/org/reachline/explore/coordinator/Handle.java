@@ -6,7 +6,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.message.Message;
-import org.reachline.shard.MarkingList;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
@@ -23,7 +23,7 @@ final class Handle implements Exploration {
     private volatile boolean suspending;
     private volatile boolean paused;
     private volatile boolean spareCore;
-    private volatile List<MarkingList> markings = List.of();
+    private volatile List<MarkingDiagram> markings = List.of();
 
     /** The outcome is held back until {@code freed} completes. */
     Handle(Actor coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
@@ -48,7 +48,7 @@ final class Handle implements Exploration {
     }
 
     @Override
-    public List<MarkingList> markings() {
+    public List<MarkingDiagram> markings() {
         return markings;
     }
 
@@ -101,7 +101,7 @@ final class Handle implements Exploration {
         sightings = shown;
     }
 
-    void complete(Outcome answer, List<MarkingList> lists) {
+    void complete(Outcome answer, List<MarkingDiagram> lists) {
         markings = lists;
         outcome.complete(answer);
     }

@@ -11,8 +11,8 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.TimeAccount;
 import org.reachline.graph.Tally;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.Model;
-import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.Progress;
@@ -23,7 +23,7 @@ import org.reachline.task.Work;
 final class Ledger {
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
     private final List<List<Tally>> tallies = new ArrayList<>();
-    private final List<List<MarkingList>> markingLists = new ArrayList<>();
+    private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
     private Manifest base = Manifest.empty(new byte[0]);
     private Status latest = Status.NONE;
     private TimeAccount time = TimeAccount.NONE;
@@ -111,7 +111,7 @@ final class Ledger {
     }
 
     /** Every worker has counted. Returns their lists of markings if each has made its own, and else none. */
-    List<MarkingList> markingLists() {
+    List<MarkingDiagram> markingLists() {
         return markingLists.size() == tallies.size()
                 ? markingLists.stream().flatMap(List::stream).toList()
                 : List.of();

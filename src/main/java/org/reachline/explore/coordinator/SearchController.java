@@ -45,12 +45,6 @@ final class SearchController {
     /** Keeps the order to load them far below the largest message. */
     private static final int FILES_PER_ORDER = 4096;
 
-    /** The markings are listed if they take about this much at most, compressed. */
-    private static final int MOST_LISTED_BYTES = 4 << 20;
-
-    /** One owner may have this many times its part of that. */
-    private static final int LISTING_IMBALANCE = 3;
-
     private final Session session;
     private final CheckOptions options;
     private final Parts parts;
@@ -352,10 +346,14 @@ final class SearchController {
         if (savesBeforeClaims()) {
             savedAtEnd = true;
             save();
-        } else if (options.reuse() && options.method() == CheckOptions.Method.AUTO) {
+        } else if (options.reuse()) {
             List<Seat> owners = balancer.current().owners();
-            int mostBytes = Math.min(MOST_LISTED_BYTES, LISTING_IMBALANCE * MOST_LISTED_BYTES / owners.size());
-            parts.waves().send(owners, new Order.ListMarkings(mostBytes), _ -> count());
+            parts.waves()
+                    .send(
+                            owners,
+                            ListingLimits.of(
+                                    session.space().task(), parts.ledger().busyNanos(), owners.size()),
+                            _ -> count());
         } else {
             count();
         }

@@ -3,8 +3,8 @@ package org.reachline.explore.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.graph.Tally;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.State;
-import org.reachline.shard.MarkingList;
 import org.reachline.shard.Sample;
 import org.reachline.shard.SetOrder;
 import org.reachline.shard.Sighting;
@@ -40,7 +40,7 @@ public sealed interface Note {
     record Lost(String file, List<Peer> silent) implements Note {}
 
     /** All the markings that a worker owns. */
-    record Listed(List<MarkingList> markings) implements Note {}
+    record Listed(List<MarkingDiagram> markings) implements Note {}
 
     /** A worker's answer to an order on sets. */
     record Answered(SetOrder.Answer answer) implements Note {}

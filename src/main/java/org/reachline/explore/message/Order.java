@@ -38,8 +38,8 @@ public sealed interface Order {
     /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable. */
     record Save(int checkpoint, Sweep sweep) implements Order {}
 
-    /** Before counting: makes each owner list its markings as it counts, unless that takes more than some bytes. */
-    record ListMarkings(int mostBytes) implements Order {}
+    /** Before counting: makes each owner list its markings as it counts, unless they are too many or take too many bytes. */
+    record ListMarkings(long mostMarkings, int mostBytes) implements Order {}
 
     /** After counting: begins an epoch with the same map, in which the owners work on sets of their states. */
     record TurnBackward(Assign assignment) implements Order {}

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.MarkingList;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.shard.StateSpaces;
 import org.reachline.store.Checksum;
@@ -172,7 +172,7 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
-        public List<MarkingList> markings() {
+        public List<MarkingDiagram> markings() {
             return exploration.markings();
         }
 

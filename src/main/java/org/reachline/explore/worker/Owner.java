@@ -79,7 +79,7 @@ final class Owner implements AutoCloseable {
             case Order.Survey survey ->
                 notes.add(new Note.Surveyed(
                         seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
-            case Order.ListMarkings list -> shards.listWhileCounting(list.mostBytes());
+            case Order.ListMarkings list -> shards.listWhileCounting(list.mostMarkings(), list.mostBytes());
             case Order.Save save -> save(save, exchange.owners());
             case Order.TurnBackward(Order.Assign assignment) -> {
                 shards = owning

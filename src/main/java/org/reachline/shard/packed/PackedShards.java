@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.BitCensus;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
@@ -47,6 +48,8 @@ final class PackedShards implements MemoryShards {
     private final StateBuffer buffer = new StateBuffer();
     private final long[] chunk;
     private final long[] states;
+    private final MemoryPool memory;
+    private int mostListedBytes = -1;
     private Routes routes;
     private long unsiftedPending;
     private boolean talliesLeave;
@@ -67,6 +70,7 @@ final class PackedShards implements MemoryShards {
     PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed, Portions portions) {
         this.portions = portions;
         this.task = task;
+        this.memory = memory;
         this.graph = graph;
         shape = Shape.of(graph);
         codec = new BatchCodec(shape);
@@ -253,6 +257,18 @@ final class PackedShards implements MemoryShards {
     @Override
     public Optional<List<Tally>> countSome() {
         return Optional.of(expansion.tallies());
+    }
+
+    @Override
+    public void listWhileCounting(long mostMarkings, int mostBytes) {
+        mostListedBytes = visited.size() > mostMarkings ? -1 : mostBytes;
+    }
+
+    @Override
+    public Optional<List<MarkingDiagram>> markingLists() {
+        return mostListedBytes < 0
+                ? Optional.empty()
+                : StateLister.list(graph, visited, states, mostListedBytes, memory);
     }
 
     @Override

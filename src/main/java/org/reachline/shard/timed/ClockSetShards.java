@@ -8,9 +8,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.BackwardShards;
 import org.reachline.shard.BitCensus;
-import org.reachline.shard.MarkingList;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.RoundWork;
@@ -56,7 +56,6 @@ final class ClockSetShards implements MemoryShards {
     private final GrowthWatch growth;
     private final ThinSets thin;
     private final CountingPlan counting;
-    private final MarkingLister lister;
     private final WorkMeter meter = new WorkMeter();
     private final int[] shards = new int[StateSets.CAPACITY];
     private final IntArrayList firstVisits = new IntArrayList();
@@ -64,6 +63,7 @@ final class ClockSetShards implements MemoryShards {
     private int atOnce = 1;
     private boolean inRounds;
     private @Nullable StoreCursor uncounted;
+    private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
     ClockSetShards(MarkingCodec codec, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
@@ -79,7 +79,6 @@ final class ClockSetShards implements MemoryShards {
         router = new Router(graph, store, portions.batchBytes(), memory);
         this.growth = growth;
         thin = new ThinSets(graph, store, router, memory, portions.work());
-        lister = new MarkingLister(graph);
         roots = keep -> {
             store.update(keep);
             router.update(keep);
@@ -232,7 +231,7 @@ final class ClockSetShards implements MemoryShards {
     public Optional<List<Tally>> countSome() {
         if (uncounted == null) {
             counting.beginEnd(store);
-            uncounted = new StoreCursor(store, group -> lister.isListing() || !counting.isSkipped(group));
+            uncounted = new StoreCursor(store, group -> !counting.isSkipped(group));
         }
         StoreCursor cursor = uncounted;
         for (long work = 0; work < portions.work(); ) {
@@ -242,14 +241,14 @@ final class ClockSetShards implements MemoryShards {
                 sources.add(cursor.markings, cursor.at, cursor.visited);
             }
             if (sources.size == 0) {
-                return Optional.of(counting.tallies(store));
+                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies(store));
             }
             work += countSources();
         }
         return Optional.empty();
     }
 
-    /** Returns the work. Groups that were counted during the search come here only to be listed. */
+    /** Returns the work. */
     private long countSources() {
         long before = diagrams.work();
         graph.findMoves(sources, moves);
@@ -258,7 +257,10 @@ final class ClockSetShards implements MemoryShards {
             counting.count(sources, moves);
         }
         for (int index = 0; index < sources.size; index++) {
-            lister.add(sources, index, goals.seekStandstill(index));
+            goals.seekStandstill(index);
+            if (lister != null) {
+                lister.addIfAtRest(sources, index);
+            }
         }
         return adapt(sources.size, diagrams.work() - before);
     }
@@ -269,13 +271,13 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void listWhileCounting(int mostBytes) {
-        lister.begin(store.size(), mostBytes);
+    public void listWhileCounting(long mostMarkings, int mostBytes) {
+        lister = store.size() > mostMarkings ? null : new MarkingLister(graph, store, mostBytes, memory);
     }
 
     @Override
-    public Optional<List<MarkingList>> markingLists() {
-        return lister.finish();
+    public Optional<List<MarkingDiagram>> markingLists() {
+        return lister == null ? Optional.empty() : lister.finish();
     }
 
     @Override
@@ -315,6 +317,9 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void close() {
+        if (lister != null) {
+            lister.close();
+        }
         memory.close();
     }
 }

@@ -15,7 +15,7 @@ import org.reachline.task.MemoryAccount;
  *
  * <p>States are counted most cheaply as they are expanded, since their moves are at hand and their images tell which have no
  * edges. That is given up for a group once it is incomplete, and for all once the same large sets keep growing. States that
- * may be standstills are left out, so that their group is gone through at the end.
+ * are at rest or may be standstills are left out, so that their group is gone through at the end.
  */
 final class CountingPlan implements MarkingStore.Watcher {
     /** Counting a marking at the end costs as much as counting the sets whose images take about so many words. */
@@ -99,7 +99,9 @@ final class CountingPlan implements MarkingStore.Watcher {
         }
         boolean any = choose(sources);
         for (int source = 0; any && source < sources.size; source++) {
-            sources.counted[source] = sources.counted[source] && !goals.mayHaveStandstill(source);
+            sources.counted[source] = sources.counted[source]
+                    && !goals.mayHaveStandstill(source)
+                    && !graph.anyAtRest(sources, source, sources.sets[source]);
         }
         return any;
     }

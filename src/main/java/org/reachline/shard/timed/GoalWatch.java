@@ -52,17 +52,16 @@ final class GoalWatch {
         return graph.codec().nets().task().seeksStandstill() && standstills.mayFind(states, source);
     }
 
-    /** Returns whether it has sighted one in a source, whose moves have been found. */
-    boolean seekStandstill(int source) {
+    /** The source's moves have been found. */
+    void seekStandstill(int source) {
         int configuration = states.configuration(source);
         if (!graph.codec().nets().task().seeksStandstill()
                 || standing[configuration]
                 || standstills.find(states, source).isEmpty()) {
-            return false;
+            return;
         }
         standing[configuration] = true;
         sight(new Goal(Goal.Kind.STANDSTILL, configuration, 0), source);
-        return true;
     }
 
     List<Sighting> takeSightings() {

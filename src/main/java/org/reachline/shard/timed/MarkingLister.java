@@ -1,71 +1,91 @@
 package org.reachline.shard.timed;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.reachline.shard.MarkingList;
+import java.util.stream.IntStream;
+import org.reachline.markings.MarkingCollector;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.markings.MarkingDiagram.Kind;
+import org.reachline.markings.PackedField;
+import org.reachline.markings.PlaceGroup;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
+import org.reachline.symbolic.marking.Field;
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.MemoryAccount;
 
-/** Lists finished markings, and gives up once the lists are too long. One thread uses it at a time. */
-final class MarkingLister {
-    /** Few markings take less once they are compressed, so that lists of too many need not be begun. */
-    private static final int LEAST_BYTES_PER_MARKING = 2;
-
-    private static final int PLAIN_BYTES_PER_LIST = 1 << 20;
+/** Lists an owner's finished markings as diagrams. One thread uses it at a time. */
+final class MarkingLister implements AutoCloseable {
+    /** Markings come group by group, so a part of them already shares most of what there is to share. */
+    private static final int MARKINGS_AT_ONCE = 1 << 20;
 
     private final SetGraph graph;
-    private final int mostPlaces;
-    private final List<MarkingList> lists = new ArrayList<>();
-    private MarkingList.@Nullable Builder next;
-    private long bytesLeft;
+    private final MarkingCodec codec;
+    private final StoreCursor cursor;
+    private final MarkingCollector collector;
+    private final long[] marking;
 
-    MarkingLister(SetGraph graph) {
+    MarkingLister(SetGraph graph, MarkingStore store, int mostBytes, MemoryAccount memory) {
         this.graph = graph;
-        mostPlaces = graph.codec().nets().mostPlaces();
+        codec = graph.codec();
+        cursor = new StoreCursor(store);
+        marking = new long[Math.ceilDiv(codec.words(), 2)];
+        collector = new MarkingCollector(
+                codec.nets().size(), this::fieldsOf, marking.length, mostBytes, memory.newAccount());
     }
 
-    /** Until this is called, nothing is listed. */
-    void begin(long markings, int mostBytes) {
-        bytesLeft = mostBytes;
-        next = markings > mostBytes / LEAST_BYTES_PER_MARKING ? null : new MarkingList.Builder(mostPlaces);
-    }
-
-    boolean isListing() {
-        return next != null;
-    }
-
-    /** Takes all the states of a source, whose moves have been found. */
-    void add(StateSets states, int source, boolean standstill) {
-        MarkingList.Builder list = next;
-        if (list != null) {
-            int set = states.sets[source];
-            list.add(new MarkingList.Entry(
-                    states.configuration(source),
-                    graph.codec().unpackTokens(states.markings, source * states.words),
-                    graph.sets().diagrams().size(set),
-                    states.switchesInside(source),
-                    graph.anyStuck(states, source, set),
-                    graph.anyAtRest(states, source, set),
-                    standstill));
-            if (list.length() >= PLAIN_BYTES_PER_LIST) {
-                end(list);
+    /** Takes all the states of a source, whose moves have been found. Every source with a state at rest must come here. */
+    void addIfAtRest(StateSets states, int source) {
+        int set = states.sets[source];
+        if (graph.anyAtRest(states, source, set)) {
+            add(Kind.AT_REST, states.markings, source * states.words, 1);
+            if (graph.anyStuck(states, source, set)) {
+                add(Kind.STUCK, states.markings, source * states.words, 1);
             }
         }
     }
 
-    /** Returns the lists of all the markings that were added, unless it has given up. */
-    Optional<List<MarkingList>> finish() {
-        if (next != null) {
-            end(next);
+    /** Returns whether more markings are left. */
+    boolean listSome() {
+        int listed = 0;
+        for (; listed < MARKINGS_AT_ONCE && !collector.gaveUp() && cursor.advance(); listed++) {
+            add(Kind.ALL, cursor.markings, cursor.at, graph.sets().diagrams().size(cursor.visited));
         }
-        return next == null ? Optional.empty() : Optional.of(List.copyOf(lists));
+        collector.flush();
+        return listed == MARKINGS_AT_ONCE;
     }
 
-    private void end(MarkingList.Builder list) {
-        lists.add(list.build());
-        bytesLeft -= lists.getLast().compressed().length;
-        next = bytesLeft < 0 ? null : new MarkingList.Builder(mostPlaces);
+    /** Returns the diagrams, unless they were too large. */
+    Optional<List<MarkingDiagram>> finish() {
+        return collector.finish();
+    }
+
+    @Override
+    public void close() {
+        collector.close();
+    }
+
+    private void add(Kind kind, int[] markings, int at, long states) {
+        Arrays.fill(marking, 0);
+        for (int word = 0; word < codec.words(); word++) {
+            marking[word / 2] |= Integer.toUnsignedLong(markings[at + word]) << word % 2 * Integer.SIZE;
+        }
+        collector.add(codec.configurationOf(markings, at), kind, marking, states);
+    }
+
+    private List<PackedField> fieldsOf(int configuration) {
+        return Arrays.stream(codec.fields(configuration).all())
+                .map(field -> new PackedField(
+                        field.word * Integer.SIZE + field.shift,
+                        Integer.bitCount(field.mask),
+                        new PlaceGroup(field.places, value -> tokensOf(field, value))))
+                .toList();
+    }
+
+    private static long[] tokensOf(Field field, int value) {
+        return IntStream.range(0, field.places.length)
+                .mapToLong(index -> field.tokens(value, index))
+                .toArray();
     }
 }

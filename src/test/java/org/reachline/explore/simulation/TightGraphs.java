@@ -10,6 +10,7 @@ import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.StateGraphs;
 import org.reachline.graph.Tally;
+import org.reachline.markings.PackedField;
 import org.reachline.model.State;
 import org.reachline.shard.Sighting;
 
@@ -70,6 +71,11 @@ record TightGraphs(StateGraphs real, int tightEncodings) implements StateGraphs 
         @Override
         public State unpack(long[] states, int index) {
             return real.unpack(states, index);
+        }
+
+        @Override
+        public List<PackedField> fields(int configuration) {
+            return real.fields(configuration);
         }
 
         @Override

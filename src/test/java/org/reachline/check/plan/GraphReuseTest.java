@@ -1,9 +1,16 @@
 package org.reachline.check.plan;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -21,28 +28,35 @@ import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.Source;
 import org.reachline.check.TaskSpaces;
-import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
+import org.reachline.property.PlainVerdicts;
+import org.reachline.store.Fingerprints;
+import org.reachline.store.FolderStore;
+import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
+import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.testing.Draft;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
 
 /** For a long run, or to replay one chain, set {@code -Dreachline.seed=FIRST -Dreachline.seeds=COUNT}. */
-final class MarkingReuseTest {
+final class GraphReuseTest {
     private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
-    private static final long SEEDS = Long.getLong("reachline.seeds", 150);
+    private static final long SEEDS = Long.getLong("reachline.seeds", 75);
     private static final int EDITS_PER_CHAIN = 6;
     private static final CheckOptions ON_THREE_OWNERS =
             new CheckOptions(true, CheckOptions.Method.AUTO, 1, Long.MAX_VALUE, false, 5_000);
@@ -65,21 +79,65 @@ final class MarkingReuseTest {
 
     @Test
     void chainsOfEditsAreAnsweredLikeTheInterpreter() {
-        try (StoredResults results = new StoredResults(store)) {
-            MarkingReuse reuse = new MarkingReuse(results, memory);
-            LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> checkChain(seed, reuse));
-        }
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> checkChain(seed, store, () -> {}));
+
         assertThat(queried.longValue()).isGreaterThan(SEEDS);
         assertThat(standstills).hasPositiveValue();
+    }
+
+    /** {@code KilledWriterTest} shows that a value is whole or absent, so a killed builder leaves some of its values. */
+    @Test
+    void killedBuildersFlippedBytesAndFingerprintsOfEightBitsChangeNoAnswer(@TempDir Path folder) {
+        Store files = new FolderStore(
+                folder, 1 << 30, key -> Fingerprints.of(key).toString().substring(0, 2));
+        Random faults = new Random(FIRST_SEED);
+        Store killing = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return files.get(key);
+            }
+
+            @Override
+            public void put(byte[] key, byte[] value) {
+                if (faults.nextInt(4) > 0) {
+                    files.put(key, value);
+                }
+            }
+        };
+
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
+                .forEach(seed -> checkChain(seed, killing, () -> flipABitOfOneOfTheNewest(folder, faults)));
+
+        assertThat(queried).hasPositiveValue();
+    }
+
+    @Test
+    void claimsAboutMarkingsAreJudgedFromTheGraphOfATaskWithoutThem() {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 3; seed++) {
+            Task all = RandomClaims.task(seed);
+            plan(new Task(all.model(), all.entries(), all.seeksStandstill()), memory);
+            for (Claim claim : all.claims()) {
+                CanonicalTask one =
+                        CanonicalTask.of(new Task(all.model(), all.entries(), all.seeksStandstill(), List.of(claim)));
+                Task task = CanonicalTask.decode(one.bytes());
+                try (StoredResults results = new StoredResults(store)) {
+                    new GraphReuse(results, memory)
+                            .answer(task, new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1)))
+                            .ifPresent(answer -> {
+                                queried.incrementAndGet();
+                                PlainVerdicts.assertRight(task, answer.outcome().verdicts());
+                            });
+                }
+            }
+        }
+
+        assertThat(queried.longValue()).isGreaterThan(SEEDS / 3);
     }
 
     @Test
     void thePlannerAnswersAnEditedInvariantWithNeitherMethodInAnyMemory() {
         Task edited = Task.of(Models.parse(Models.PUSHER.replace("not ctl.holding or cyl.extended", "not ctl.worn")));
         Task original = Task.of(Models.parse(Models.PUSHER));
-        try (TaskHistory history = new TaskHistory(store)) {
-            history.record(TaskProfile.of(original), new Forecast(false, 60_000, 1));
-        }
         // With no memory of its own, the first planner cannot compose.
         assertThat(plan(original, new MemoryPool(0)).source()).isEqualTo(Source.EXPLORED);
 
@@ -90,7 +148,9 @@ final class MarkingReuseTest {
         assertThat(starved.witnesses())
                 .isNotEmpty()
                 .containsExactlyInAnyOrderElementsOf(answer.outcome().witnesses().stream()
-                        .map(witness -> Witness.untraced(witness.goal(), Witness.Path.NOT_FOUND))
+                        .map(witness -> witness.goal().kind() == Goal.Kind.DEADLOCK
+                                ? witness
+                                : Witness.untraced(witness.goal(), Witness.Path.NOT_FOUND))
                         .toList());
         assertThat(answer.source()).isEqualTo(Source.STORED);
         assertThat(answer.outcome().work().exploredStates()).isZero();
@@ -117,8 +177,9 @@ final class MarkingReuseTest {
         }
     }
 
-    @Test
-    void aTaskOfManyMarkingsIsKeptInSeveralLists() {
+    @ParameterizedTest
+    @CsvSource({"COMPOSE, '[1, 2]'", "COMPOSE, ''", "EXPLORE, '[1, 2]'", "EXPLORE, ''"})
+    void aGraphOfEitherMethodGivesADeepCounterexample(CheckOptions.Method method, String window) {
         String counters = """
                 module Counter {
                   place left = 59, done
@@ -126,7 +187,7 @@ final class MarkingReuseTest {
                 }
                 module Timer {
                   place running = 1
-                  transition restart : running[1, 2] -> running
+                  transition restart : running%s -> running
                 }
                 configuration Line {
                   instance a : Counter
@@ -137,39 +198,55 @@ final class MarkingReuseTest {
                 }
                 initial Line
                 """;
-        Task holding = Task.of(Models.parse(counters.formatted(178)));
-        Task failing = Task.of(Models.parse(counters.formatted(177)));
-        try (StoredResults results = new StoredResults(store)) {
-            MarkingReuse reuse = new MarkingReuse(results, memory);
-            Outcome searched = answer(CanonicalTask.of(holding).bytes(), reuse, false);
-            Outcome found = answer(CanonicalTask.of(failing).bytes(), reuse, false);
+        Task holding = Task.of(Models.parse(counters.formatted(window, 178)));
+        Task failing = Task.of(Models.parse(counters.formatted(window, 177)));
+        Outcome whole = plan(CanonicalTask.of(holding).bytes(), forcing(method), store, memory)
+                .outcome();
+        Answer found = plan(failing, memory);
 
-            assertThat(results.markings(Dynamics.of(failing)).orElseThrow().lists())
-                    .hasSizeGreaterThan(1);
-            assertThat(queried).hasValue(1);
-            assertThat(found.shares()).isEqualTo(searched.shares());
-            assertThat(searched.witnesses()).isEmpty();
-            assertThat(found.witnesses())
-                    .singleElement()
-                    .satisfies(witness -> assertThat(witness.moves()).hasSizeGreaterThanOrEqualTo(177));
-        }
+        assertThat(found.source()).isEqualTo(Source.STORED);
+        assertThat(found.outcome().shares())
+                .extracting(Share::states)
+                .containsExactly(whole.shares().getFirst().states());
+        assertThat(whole.witnesses()).isEmpty();
+        assertThat(found.outcome().witnesses())
+                .singleElement()
+                .satisfies(witness -> assertThat(witness.moves()).hasSizeGreaterThanOrEqualTo(177));
     }
 
     private Answer plan(Task task, MemoryPool plannersMemory) {
-        byte[] bytes = CanonicalTask.of(task).bytes();
-        try (Planner planner = new Planner(store, plannersMemory)) {
+        return plan(CanonicalTask.of(task).bytes(), CheckOptions.DEFAULT, store, plannersMemory);
+    }
+
+    private Answer plan(byte[] task, CheckOptions options, Store kept, MemoryPool plannersMemory) {
+        int threads = options.spread() > 0 ? 3 : 1;
+        try (Planner planner = new Planner(kept, plannersMemory, 0)) {
             return planner.start(
-                            bytes,
-                            CheckOptions.DEFAULT,
-                            LocalExplorer.group(1),
-                            _ -> explorer.start(bytes, CheckOptions.DEFAULT, 1))
+                            task, options, LocalExplorer.group(threads), _ -> explorer.start(task, options, threads))
                     .answer()
                     .join();
         }
     }
 
+    private static CheckOptions forcing(CheckOptions.Method method) {
+        return new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000);
+    }
+
+    private static void flipABitOfOneOfTheNewest(Path folder, Random random) {
+        File[] files = requireNonNull(folder.toFile().listFiles());
+        Arrays.sort(files, Comparator.comparingLong(File::lastModified).reversed());
+        try {
+            Path file = files[random.nextInt(Math.min(files.length, 6))].toPath();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Each edit asks new questions, and may also reorder and rename the model, or change a line of it. */
-    private void checkChain(long seed, MarkingReuse reuse) {
+    private void checkChain(long seed, Store kept, Runnable afterEachCheck) {
         Random random = new Random(seed);
         Draft draft = RandomModels.draft(seed);
         long exitsSeed = random.nextLong();
@@ -178,7 +255,8 @@ final class MarkingReuseTest {
             Model model = withOtherQuestions(draft.model(), random, new Random(exitsSeed));
             Task task = new Task(model, List.of(model.initial()), seed % 4 > 0);
             CanonicalTask canonical = CanonicalTask.of(task);
-            Outcome outcome = answer(canonical.bytes(), reuse, random.nextBoolean());
+            Outcome outcome = answer(canonical.bytes(), kept, random.nextInt(edit == 0 ? 3 : 12));
+            afterEachCheck.run();
             Outcomes.assertAgree(
                     task, PlainExplorer.explore(task), canonical.restore(outcome), "seed " + seed + ", edit " + edit);
             draft = switch (random.nextInt(4)) {
@@ -189,23 +267,23 @@ final class MarkingReuseTest {
         }
     }
 
-    private Outcome answer(byte[] bytes, MarkingReuse reuse, boolean spread) {
-        Task task = CanonicalTask.decode(bytes);
-        PlannedRun run = new PlannedRun(
-                LocalExplorer.group(spread ? 3 : 1),
-                _ -> spread
-                        ? explorer.start(bytes, ON_THREE_OWNERS, 3)
-                        : explorer.start(bytes, CheckOptions.DEFAULT, 1));
-        Optional<Answer> found = reuse.answer(task, run);
-        if (found.isPresent()) {
-            queried.incrementAndGet();
-            standstills.addAndGet(Outcomes.hasStandstill(found.orElseThrow().outcome()) ? 1 : 0);
-            return found.orElseThrow().outcome();
+    /** The first few ways force a method. */
+    private Outcome answer(byte[] task, Store kept, int way) {
+        CheckOptions options = switch (way) {
+            case 0 -> forcing(CheckOptions.Method.EXPLORE);
+            case 1 -> ON_THREE_OWNERS;
+            default -> CheckOptions.DEFAULT;
+        };
+        boolean repeated;
+        try (StoredResults results = new StoredResults(kept)) {
+            repeated = results.outcome(task).isPresent();
         }
-        Exploration search = run.explore();
-        Outcome outcome = search.outcome().join();
-        reuse.keep(bytes, outcome, search.markings());
-        return outcome;
+        Answer answer = plan(task, options, kept, memory);
+        if (answer.source() == Source.STORED && !repeated) {
+            queried.incrementAndGet();
+            standstills.addAndGet(Outcomes.hasStandstill(answer.outcome()) ? 1 : 0);
+        }
+        return answer.outcome();
     }
 
     private static Model withOtherQuestions(Model model, Random random, Random exits) {

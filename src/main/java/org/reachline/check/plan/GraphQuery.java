@@ -1,0 +1,181 @@
+package org.reachline.check.plan;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.canonical.Numbering;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.model.Model;
+import org.reachline.property.ClaimJudge;
+import org.reachline.shard.Sighting;
+import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+
+/**
+ * A task's counts and goals, from the kept graph of another with the same {@link Dynamics}. What both ask keeps its
+ * answer and its path. One thread uses it.
+ */
+final class GraphQuery {
+    private final Task task;
+    private final KeptGraph kept;
+    private final Renumbering renumbering;
+    private final Map<Goal, Witness> keptWitnesses;
+
+    /** By the kept task's index. */
+    private final List<ConfigurationQuery> configurations = new ArrayList<>();
+
+    private final int keptEntry;
+    private final KeptMarkings[] markings;
+    private final Share[] shares;
+    private final List<Witness> witnesses = new ArrayList<>();
+    private final List<Sighting> sightings = new ArrayList<>();
+
+    /** Throws {@link NoVerdictException} if the kept graph does not settle the task. */
+    GraphQuery(Task task, Numbering own, KeptGraph kept) {
+        this.task = task;
+        this.kept = kept;
+        Model keptModel = CanonicalTask.decode(kept.task()).model();
+        keptEntry = keptModel.initial();
+        markings = new KeptMarkings[keptModel.configurations().size()];
+        renumbering = new Renumbering(keptModel, kept.numbering(), own);
+        keptWitnesses = Maps.uniqueIndex(kept.outcome().witnesses(), Witness::goal);
+        shares = new Share[keptModel.configurations().size()];
+        compareWith(keptModel);
+        for (int index = 0; index < shares.length; index++) {
+            answer(index);
+        }
+        if (task.seeksStandstill()) {
+            answerStandstills();
+        }
+    }
+
+    List<Share> shares() {
+        return List.of(shares);
+    }
+
+    /** Returns the goals that are met and have their kept paths. */
+    List<Witness> witnesses() {
+        return witnesses;
+    }
+
+    /** Returns a marking for each other goal that is met. */
+    List<Sighting> sightings() {
+        return sightings;
+    }
+
+    /**
+     * Judges the task's claims, which are given in the order of its dynamics. Throws {@link NoVerdictException} if a new
+     * one needs more than the markings.
+     */
+    List<Verdict> verdicts(List<byte[]> claims, BiFunction<Task, List<Sighting>, List<Witness>> tracer) {
+        Map<ByteBuffer, Verdict> known = new HashMap<>();
+        for (int index = 0; index < kept.claims().size(); index++) {
+            Verdict verdict = kept.outcome().verdicts().get(index);
+            if (verdict.trace() == null || verdict.trace().path() != Witness.Path.NOT_FOUND) {
+                known.put(ByteBuffer.wrap(kept.claims().get(index)), verdict);
+            }
+        }
+        List<Verdict> verdicts = new ArrayList<>();
+        for (int index = 0; index < claims.size(); index++) {
+            Verdict same = known.get(ByteBuffer.wrap(claims.get(index)));
+            Task asking = new Task(
+                    task.model(), task.entries(), false, List.of(task.claims().get(index)));
+            verdicts.add(
+                    same != null
+                            ? same.mapMoves(moves -> renumbering.moves(keptEntry, moves))
+                            : ClaimJudge.judge(asking, new MarkingSets(task, List.of(markings), tracer))
+                                    .getFirst());
+        }
+        return verdicts;
+    }
+
+    private void compareWith(Model keptModel) {
+        ListMultimap<Integer, MarkingDiagram> diagrams =
+                Multimaps.index(kept.diagrams(), MarkingDiagram::configuration);
+        List<List<Integer>> switches = task.model().switchesBySource();
+        List<List<Integer>> keptSwitches = keptModel.switchesBySource();
+        for (int next = 0; next < shares.length; next++) {
+            int index = next;
+            int own = renumbering.configuration(index);
+            markings[own] = new KeptMarkings(diagrams.get(index), renumbering.places(index));
+            configurations.add(new ConfigurationQuery(
+                    Conditions.of(task.model(), own, switches.get(own), Renumbering::sorted),
+                    Conditions.of(
+                            keptModel, index, keptSwitches.get(index), formula -> renumbering.formula(index, formula)),
+                    markings[own],
+                    kept.outcome().shares().get(index).switchOnly()
+                            || keptWitnesses.containsKey(new Goal(Goal.Kind.DEADLOCK, index, 0))));
+        }
+    }
+
+    private void answer(int index) {
+        ConfigurationQuery query = configurations.get(index);
+        int own = renumbering.configuration(index);
+        Map<Goal, Goal> shared = query.sharedGoals();
+        query.own().goals().forEach((goal, formula) -> {
+            Goal same = shared.get(goal);
+            if (same == null || !carryOver(same, goal)) {
+                query.markings().find(MarkingDiagram.Kind.ALL, formula).ifPresent(sight(goal));
+            }
+        });
+        Goal deadlock = new Goal(Goal.Kind.DEADLOCK, own, 0);
+        boolean sameDeadlocks = query.sameDeadlocks();
+        if (!sameDeadlocks || !carryOver(new Goal(Goal.Kind.DEADLOCK, index, 0), deadlock)) {
+            require(query.markings().knowsRest());
+            query.deadlock().ifPresent(sight(deadlock));
+        }
+        Share before = kept.outcome().shares().get(index);
+        shares[own] = query.share(before, renumbering.transitions(index, before.neverFired()), sameDeadlocks);
+    }
+
+    /** Standstills depend on paths, so the kept ones hold only if no way out has changed. */
+    private void answerStandstills() {
+        if (configurations.stream().allMatch(ConfigurationQuery::sameWaysOut)) {
+            for (int index = 0; index < shares.length; index++) {
+                require(carryOver(
+                        new Goal(Goal.Kind.STANDSTILL, index, 0),
+                        new Goal(Goal.Kind.STANDSTILL, renumbering.configuration(index), 0)));
+            }
+        } else {
+            boolean hasAnytime = task.model().hasAnytimeOrUrgent();
+            require(configurations.stream().allMatch(query -> query.surelyNoStandstill(hasAnytime)));
+        }
+    }
+
+    /** Gives a goal the answer of an equal kept one. Returns false if that was met, and its path was not found. */
+    private boolean carryOver(Goal keptGoal, Goal goal) {
+        Optional<Witness> witness = Optional.ofNullable(keptWitnesses.get(keptGoal));
+        if (witness.filter(met -> met.path() == Witness.Path.NOT_FOUND).isPresent()) {
+            return false;
+        }
+        witness.ifPresent(met -> witnesses.add(renumbering.witness(met, goal)));
+        return true;
+    }
+
+    private Consumer<int[]> sight(Goal goal) {
+        return marking -> sightings.add(new Sighting(goal, marking));
+    }
+
+    private static void require(boolean settled) {
+        if (!settled) {
+            throw unsettled();
+        }
+    }
+
+    static NoVerdictException unsettled() {
+        return new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the kept graph does not settle the task");
+    }
+}

@@ -1,0 +1,118 @@
+package org.reachline.check.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.shard.Sighting;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+import org.reachline.task.Work;
+import org.reachline.witness.Tracer;
+
+/**
+ * Keeps the graphs of finished tasks, and answers from them the tasks that differ only in what they ask. Paths to new
+ * goals are searched for anew. Thread-safe, and may block.
+ */
+final class GraphReuse {
+    /** Composition has its own ways to find paths. It is left to them after this part of its time, or the least time. */
+    private static final int COMPOSING_PER_TRACING = 10;
+
+    private static final long LEAST_TRACING_MILLIS = 2_000;
+
+    private final StoredResults results;
+    private final MemoryPool memory;
+
+    GraphReuse(StoredResults results, MemoryPool memory) {
+        this.results = results;
+        this.memory = memory;
+    }
+
+    /** Takes a complete answer, and either no diagram or all its markings. They are asked for in the background. */
+    void keep(byte[] task, Answer answer, long cpuMillis, Supplier<List<MarkingDiagram>> markings) {
+        results.inBackground(() -> {
+            List<MarkingDiagram> diagrams = markings.get();
+            if (!diagrams.isEmpty()) {
+                Dynamics dynamics = Dynamics.of(CanonicalTask.decode(task));
+                boolean composed = answer.source() == Source.COMPOSED;
+                results.storeGraph(
+                        dynamics,
+                        new KeptGraph(
+                                task,
+                                dynamics.numbering(),
+                                dynamics.claims(),
+                                answer.outcome(),
+                                composed,
+                                cpuMillis,
+                                diagrams));
+            }
+        });
+    }
+
+    /** Returns nothing if no graph is kept, or it does not settle the task. A lack of memory costs only traces. */
+    Optional<Answer> answer(Task task, PlannedRun run) {
+        Dynamics dynamics = Dynamics.of(task);
+        try {
+            return results.graph(dynamics).flatMap(kept -> answer(task, dynamics, kept, run));
+        } finally {
+            run.endTracing();
+        }
+    }
+
+    private Optional<Answer> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
+        Tracing tracing = new Tracing(kept, run);
+        try {
+            GraphQuery query = new GraphQuery(task, dynamics.numbering(), kept);
+            List<Verdict> verdicts = query.verdicts(dynamics.claims(), tracing::trace);
+            run.showSightings(query.sightings());
+            List<Witness> witnesses = new ArrayList<>(query.witnesses());
+            witnesses.addAll(tracing.trace(task, query.sightings()));
+            Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
+            return Optional.of(new Outcome(true, query.shares(), witnesses, work, verdicts))
+                    .filter(outcome -> outcome.definitive() || !kept.composed())
+                    .map(Answer::reusing);
+        } catch (NoVerdictException unsettled) {
+            run.throwIfCancelled();
+            return Optional.empty();
+        }
+    }
+
+    /** The searches for paths of one query, which share its time. */
+    private final class Tracing {
+        private final PlannedRun run;
+        private final long mostMillis;
+        private final WorkClock clock = new WorkClock();
+        private long nanos;
+
+        Tracing(KeptGraph kept, PlannedRun run) {
+            this.run = run;
+            mostMillis = kept.composed()
+                    ? Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPOSING_PER_TRACING)
+                    : Long.MAX_VALUE;
+        }
+
+        List<Witness> trace(Task task, List<Sighting> sightings) {
+            try (Tracer tracer = new Tracer(task, sightings, memory, Witness.MAX_MOVES)) {
+                while (millis() < mostMillis && tracer.advance()) {
+                    run.throwIfCancelled();
+                    run.showTracing(millis());
+                }
+                return tracer.witnesses();
+            }
+        }
+
+        long millis() {
+            nanos += clock.lap();
+            return TimeUnit.NANOSECONDS.toMillis(nanos);
+        }
+    }
+}

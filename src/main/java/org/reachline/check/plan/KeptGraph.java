@@ -1,0 +1,23 @@
+package org.reachline.check.plan;
+
+import java.util.List;
+import org.reachline.canonical.Numbering;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.task.Outcome;
+
+/**
+ * What is kept of a task that either method has finished, in that task's own indexes.
+ *
+ * @param task its canonical bytes
+ * @param numbering how those indexes relate to the task's {@link Dynamics}
+ * @param claims see {@link Dynamics#claims}
+ * @param cpuMillis the processor time that it took
+ */
+record KeptGraph(
+        byte[] task,
+        Numbering numbering,
+        List<byte[]> claims,
+        Outcome outcome,
+        boolean composed,
+        long cpuMillis,
+        List<MarkingDiagram> diagrams) {}

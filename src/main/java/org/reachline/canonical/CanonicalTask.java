@@ -72,7 +72,8 @@ public final class CanonicalTask {
                 outcome.work(),
                 outcome.verdicts().stream()
                         .map(verdict -> verdict.mapMoves(moves -> restore(firstEntry, moves)))
-                        .toList());
+                        .toList(),
+                outcome.knowsTimeLocks());
     }
 
     /** Returns the index that an original configuration has in the decoded task. */

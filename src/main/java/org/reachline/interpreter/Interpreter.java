@@ -48,6 +48,10 @@ public final class Interpreter {
         return new Interpreter(this, limit);
     }
 
+    public Model model() {
+        return model;
+    }
+
     public State initial() {
         return State.declared(model, model.initial());
     }

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Formula;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -85,6 +86,10 @@ public final class InterpretedSets implements ReachableSets {
                     case SetOperation.ProgressPredecessors(int targets) ->
                         sources(arc ->
                                 has(targets, arc.target) && (arc.move instanceof Move.Fire || arc.move.delay() > 0));
+                    case SetOperation.TimeLocked(int among) -> {
+                        TimeLockSearch locks = new TimeLockSearch(interpreter.model(), interpreter);
+                        yield where(state -> has(among, state) && locks.isTimeLock(states.get(state)));
+                    }
                     case SetOperation.SomePath(int through, int goal) -> closure(through, goal, _ -> 1);
                     case SetOperation.EveryPath(int through, int goal) ->
                         closure(through, goal, state -> leaving.get(state).size());

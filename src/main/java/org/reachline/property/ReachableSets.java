@@ -8,7 +8,7 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 
 /**
- * Numbered sets of the reachable states of a task that has one entry and no switch that leads outside. This is all that
+ * Numbered sets of the reachable states of a task. A switch that leads outside is no edge here. This is all that
  * a method must offer for properties to be judged; the sets stay wherever it keeps them.
  *
  * <p>One thread makes all calls, and they take effect in order. A call that returns nothing may return before its work

@@ -34,6 +34,12 @@ public sealed interface SetOperation {
      */
     record ProgressPredecessors(int targets) implements SetOperation {}
 
+    /**
+     * The states of a set from which steps alone lead to none in which time can pass, all clocks have stopped or an urgent
+     * switch is open. The set holds whole configurations.
+     */
+    record TimeLocked(int among) implements SetOperation {}
+
     /** The least set that holds the goal, and each state of {@code through} with an edge into the set. */
     record SomePath(int through, int goal) implements SetOperation {}
 

@@ -17,6 +17,7 @@ public sealed interface SetOrder {
             case Compute compute ->
                 compute.operation() instanceof SetOperation.Predecessors
                         || compute.operation() instanceof SetOperation.ProgressPredecessors
+                        || compute.operation() instanceof SetOperation.TimeLocked
                         || compute.operation() instanceof SetOperation.SomePath
                         || compute.operation() instanceof SetOperation.EveryPath;
             case Link _, Stays _, Seek _ -> true;
@@ -38,10 +39,10 @@ public sealed interface SetOrder {
     record Lasting(int set, int stays, long time) implements SetOrder {}
 
     /**
-     * Searches back from a goal, for a {@link Walk} that follows at once. The owner that reaches one of the starts answers with
-     * that state, and one that runs out of memory with none.
+     * Searches back from a goal, for a {@link Walk} that follows at once. The start's owner answers with that state once it
+     * has a path. An owner that is short of memory answers with none.
      */
-    record Seek(List<State> starts, int through, int goal) implements SetOrder {}
+    record Seek(State start, int through, int goal) implements SetOrder {}
 
     /** Asks the owner of a state for the next few on its path. It answers with none at the goal. */
     record Walk(State from) implements SetOrder {}

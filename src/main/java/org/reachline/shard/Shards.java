@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import org.reachline.graph.Tally;
 import org.reachline.markings.MarkingDiagram;
-import org.reachline.task.NoVerdictException;
 
 /**
  * The states that one owner holds: those it has visited, those that are pending, and those on their way to other owners.
@@ -109,13 +108,10 @@ public interface Shards extends AutoCloseable {
 
     /**
      * Returns the shards that take the place of these once all owners have counted, under the same map. It looks at every
-     * marking.
-     *
-     * @throws NoVerdictException if these cannot be searched backwards
+     * marking. See {@link StateSpace#searchesBackward}.
      */
     default BackwardShards turnBackward(ShardMap map, int self) {
-        throw new NoVerdictException(
-                NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: properties need all states in memory");
+        throw new UnsupportedOperationException("these shards are searched only forwards");
     }
 
     /** Asks, before counting begins, for diagrams of the markings, unless those are too many or take too many bytes. */

@@ -59,6 +59,11 @@ public interface StateSpace {
         return false;
     }
 
+    /** Whether its shards can {@link Shards#turnBackward}. */
+    default boolean searchesBackward() {
+        return false;
+    }
+
     /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
     int usefulOwners(long pendingWork);
 }

@@ -12,6 +12,7 @@ import org.reachline.clocks.Box;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
 import org.reachline.clocks.Projection;
+import org.reachline.task.MemoryAccount;
 
 /**
  * Selects states of a marking by what they can do: which moves they have, where those lead, and whether time passes. Every
@@ -29,6 +30,9 @@ public final class Preimages {
     private final Effects effects;
     private final List<Shape> shapes;
 
+    /** Markings share sets and shapes, so most questions recur. */
+    private final PreimageMemo memo;
+
     /** The waits after which a move counts. */
     public enum Delay {
         ANY,
@@ -36,7 +40,8 @@ public final class Preimages {
         POSITIVE
     }
 
-    Preimages(LabelledSets labelled, Effects effects, List<Shape> shapes) {
+    Preimages(LabelledSets labelled, Effects effects, List<Shape> shapes, MemoryAccount memory) {
+        memo = new PreimageMemo(memory);
         this.labelled = labelled;
         this.effects = effects;
         this.shapes = shapes;
@@ -65,6 +70,23 @@ public final class Preimages {
         if (set == EMPTY || targets == EMPTY) {
             return EMPTY;
         }
+        if (delay != Delay.ANY || !ClockSets.isInterned(set) || !ClockSets.isInterned(targets)) {
+            return computeSources(set, shape, effect, targets, delay);
+        }
+        int sources = memo.get(set, targets, shape, effect);
+        if (sources == PreimageMemo.UNKNOWN) {
+            sources = sets.intern(computeSources(set, shape, effect, targets, delay));
+            memo.put(set, targets, shape, effect, sources);
+        }
+        return sources;
+    }
+
+    /** Is called when interned sets have moved. */
+    public void forgetSets() {
+        memo.clear();
+    }
+
+    private int computeSources(int set, int shape, int effect, int targets, Delay delay) {
         Action action = labelled.actions.action(sets.labelOf(set), shapes.get(shape - 1), effect);
         if (action.guard == null) {
             return EMPTY;
@@ -129,14 +151,24 @@ public final class Preimages {
                         set, backward.intersection(backward.setOf(stopped, false), notDue(timing)), timing, Delay.ANY);
     }
 
-    /** Returns the states of a set, which is not empty, in which time can pass or all clocks have stopped. */
+    /** Returns the states of an interned set, which is not empty, in which time can pass or all clocks have stopped. */
     public int waitingOrStopped(int set, int shape) {
+        int states = memo.get(set, EMPTY, shape, 0);
+        if (states == PreimageMemo.UNKNOWN) {
+            Timing timing = timingOf(set, shape);
+            int waiting = timing.waits() ? reaching(set, notDue(timing), timing, Delay.NONE) : EMPTY;
+            states = sets.intern(sets.union(waiting, stopped(set)));
+            memo.put(set, EMPTY, shape, 0, states);
+        }
+        return states;
+    }
+
+    private int stopped(int set) {
         Layout layout = labelled.layoutOf(set);
-        Box box = layout.boxOf(
-                Arrays.stream(layout.stops).mapToObj(Interval::from).toArray(Interval[]::new));
-        int stopped = box == null ? EMPTY : sets.label(sets.restrict(sets.unlabel(set), box), layout.id);
-        Timing timing = timingOf(set, shape);
-        return timing.waits() ? sets.union(stopped, reaching(set, notDue(timing), timing, Delay.NONE)) : stopped;
+        Interval[] clocks = new Interval[layout.stops.length];
+        Arrays.setAll(clocks, clock -> Interval.from(layout.stops[clock]));
+        Box box = layout.boxOf(clocks);
+        return box == null ? EMPTY : backward.intersection(set, sets.label(backward.setOf(box, false), layout.id));
     }
 
     /** Returns the states that two sets of a marking have in common, whatever their layouts. Neither is empty. */

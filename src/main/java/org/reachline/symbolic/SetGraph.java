@@ -87,7 +87,7 @@ public final class SetGraph {
     }
 
     public Preimages newPreimages() {
-        return new Preimages(sets, effects, shared.shapes());
+        return new Preimages(sets, effects, shared.shapes(), memory);
     }
 
     /** Gives a configuration's declared state. */

@@ -15,7 +15,7 @@ public record Goal(Kind kind, int configuration, int index) {
          * gives a path to one in each configuration that has one, since revisions are compared by those.
          */
         STANDSTILL,
-        /** Steps alone never let time pass again. The index is 0. No engine looks for it. */
+        /** Steps alone never let time pass again. The index is 0. See {@link Outcome#knowsTimeLocks}. */
         TIME_LOCK
     }
 }

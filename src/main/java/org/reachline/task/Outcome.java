@@ -10,6 +10,7 @@ import java.util.List;
  * stop at its first deadlock or violation, and did, is not {@code complete}: it has that witness and no shares.
  *
  * @param verdicts one for each of the task's claims, if the outcome is complete
+ * @param knowsTimeLocks whether each configuration that has a time lock has its witness. Otherwise none has.
  */
 public record Outcome(
         boolean complete,
@@ -18,13 +19,15 @@ public record Outcome(
         Work work,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Verdict> verdicts) {
+        List<Verdict> verdicts,
+
+        boolean knowsTimeLocks) {
     public Outcome {
         witnesses = Witness.withinLimit(witnesses);
     }
 
     public Outcome(boolean complete, List<Share> shares, List<Witness> witnesses, Work work) {
-        this(complete, shares, witnesses, work, List.of());
+        this(complete, shares, witnesses, work, List.of(), false);
     }
 
     /** Whether no run with more memory or time could improve on it, so that it may be stored. */
@@ -38,6 +41,6 @@ public record Outcome(
 
     /** Returns the same counts and witnesses with another account of the work. */
     public Outcome withWork(Work other) {
-        return new Outcome(complete, shares, witnesses, other, verdicts);
+        return new Outcome(complete, shares, witnesses, other, verdicts, knowsTimeLocks);
     }
 }

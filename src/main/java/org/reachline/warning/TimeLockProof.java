@@ -18,10 +18,13 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
+import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
+import org.reachline.task.Share;
 
 /**
  * Proves from its structure that a configuration with finitely many states has no time lock. Use once.
@@ -44,6 +47,20 @@ public final class TimeLockProof {
         this.net = net;
         this.loop = loop;
         transitions = net.transitions();
+    }
+
+    /** Whether a configuration with this share is entered, and a time lock in it cannot be ruled out. */
+    public static boolean fails(Model model, int configuration, Share share) {
+        return share.states().signum() > 0
+                && !succeeds(model.configurations().get(configuration), model.rules(), share.neverFired());
+    }
+
+    /** Returns the configurations for which it {@link #fails}, given the share of each. */
+    public static List<Integer> suspects(Model model, List<Share> shares) {
+        return IntStream.range(0, shares.size())
+                .filter(index -> fails(model, index, shares.get(index)))
+                .boxed()
+                .toList();
     }
 
     /** False if it cannot tell. */

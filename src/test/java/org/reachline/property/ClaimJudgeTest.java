@@ -32,8 +32,8 @@ class ClaimJudgeTest {
 
         List<Verdict> verdicts = ClaimJudge.judge(decoded, new InterpretedSets(interpreter, interpreter.initial()));
 
-        Outcome sent =
-                Cbor.read(Cbor.write(new Outcome(true, List.of(), List.of(), Work.NONE, verdicts)), Outcome.class);
+        Outcome sent = Cbor.read(
+                Cbor.write(new Outcome(true, List.of(), List.of(), Work.NONE, verdicts, false)), Outcome.class);
         PlainVerdicts.assertRight(task, canonical.restore(sent).verdicts());
     }
 

@@ -25,6 +25,13 @@ public final class Outcomes {
         assertThat(outcome.complete()).as(description).isTrue();
         assertThat(outcome.shares()).as(description).isEqualTo(expected.shares());
         assertThat(goals(outcome)).as(description).containsExactlyInAnyOrderElementsOf(goals(expected));
+        if (outcome.knowsTimeLocks()) {
+            assertThat(outcome.witnesses().stream().map(Witness::goal))
+                    .as(description)
+                    .filteredOn(goal -> goal.kind() == Goal.Kind.TIME_LOCK)
+                    .extracting(Goal::configuration)
+                    .containsExactlyInAnyOrderElementsOf(PlainTimeLocks.configurations(task));
+        }
         assertThat(outcome.witnesses())
                 .as(description)
                 .allMatch(witness ->
@@ -36,6 +43,9 @@ public final class Outcomes {
     }
 
     private static List<Goal> goals(Outcome outcome) {
-        return outcome.witnesses().stream().map(Witness::goal).toList();
+        return outcome.witnesses().stream()
+                .map(Witness::goal)
+                .filter(goal -> goal.kind() != Goal.Kind.TIME_LOCK)
+                .toList();
     }
 }

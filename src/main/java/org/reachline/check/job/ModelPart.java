@@ -62,12 +62,13 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             shares.put(configurations.get(index), outcome.shares().get(index));
             reuse.put(configurations.get(index), reuse(answer, index));
         }
-        return new PartAnswer(this, shares, reuse, lift(outcome.witnesses().stream(), traces));
+        return new PartAnswer(
+                this, shares, reuse, lift(outcome.witnesses().stream(), traces), outcome.knowsTimeLocks());
     }
 
     /** Turns what was found in the canonical task, which has no answer, into the model's terms. */
     PartAnswer lift(List<Witness> found, TraceBudget traces) {
-        return new PartAnswer(this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces));
+        return new PartAnswer(this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces), false);
     }
 
     private Reuse reuse(Answer answer, int configuration) {

@@ -14,7 +14,12 @@ import org.reachline.task.Witness;
  * @param shares empty unless the part was explored to its end
  * @param reuse for each configuration that has a share, how it was answered
  */
-record PartAnswer(ModelPart part, Map<Integer, Share> shares, Map<Integer, Reuse> reuse, List<Witness> witnesses) {
+record PartAnswer(
+        ModelPart part,
+        Map<Integer, Share> shares,
+        Map<Integer, Reuse> reuse,
+        List<Witness> witnesses,
+        boolean knowsTimeLocks) {
     boolean complete() {
         return !shares.isEmpty();
     }
@@ -30,12 +35,18 @@ record PartAnswer(ModelPart part, Map<Integer, Share> shares, Map<Integer, Reuse
                         ? new Witness(witness.goal(), start, List.of(), witness.path())
                         : witness)
                 .toList();
-        return new PartAnswer(part, shares, reuse, proved);
+        return new PartAnswer(part, shares, reuse, proved, knowsTimeLocks);
     }
 
     /** Returns the witnesses of deadlocks and violations. */
     Stream<Witness> findings() {
-        return witnesses.stream().filter(witness -> witness.goal().kind() != Goal.Kind.EXIT);
+        return witnesses.stream()
+                .filter(witness -> witness.goal().kind() != Goal.Kind.EXIT
+                        && witness.goal().kind() != Goal.Kind.TIME_LOCK);
+    }
+
+    Stream<Witness> timeLocks() {
+        return witnesses.stream().filter(witness -> witness.goal().kind() == Goal.Kind.TIME_LOCK);
     }
 
     Stream<Witness> exits() {

@@ -13,15 +13,18 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.Witnesses;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
-import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
 import org.reachline.warning.TimeLockProof;
 
 /**
- * What a complete check knows of its time locks. No engine looks for them. A configuration has none if {@link
+ * What a complete check knows of its time locks. Exploration in memory decides them. Elsewhere a configuration has none if {@link
  * TimeLockProof} says so. Otherwise its part is searched state by state, which settles it only if the part is small or a
  * time lock turns up.
  *
@@ -50,10 +53,16 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
         TraceBudget traces = new TraceBudget(Witness.MAX_MOVES);
         for (PartAnswer answer : answers) {
             Set<Integer> open = answer.shares().entrySet().stream()
-                    .filter(share -> needsSearch(parsed, share.getKey(), share.getValue()))
+                    .filter(share -> !answer.knowsTimeLocks()
+                            && isJudged(parsed, share.getKey())
+                            && TimeLockProof.fails(parsed.model(), share.getKey(), share.getValue()))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toCollection(HashSet::new));
-            if (!open.isEmpty()) {
+            if (answer.knowsTimeLocks()) {
+                answer.timeLocks()
+                        .filter(witness -> isJudged(parsed, witness.goal().configuration()))
+                        .forEach(witness -> witnesses.add(replayable(witness, parsed.model())));
+            } else if (!open.isEmpty()) {
                 TimeLockSample sample = sample(answer, interruption);
                 for (Witness witness :
                         answer.part().lift(sample.witnesses(), traces).witnesses()) {
@@ -67,11 +76,21 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
         return new TimeLocks(witnesses, List.copyOf(undecided));
     }
 
-    private static boolean needsSearch(ParsedModel parsed, int configuration, Share share) {
-        Configuration net = parsed.model().configurations().get(configuration);
-        return share.states().signum() > 0
-                && !parsed.findingRules().allows(Allowance.NO_TIME_LOCK, net.name())
-                && !TimeLockProof.succeeds(net, parsed.model().rules(), share.neverFired());
+    private static boolean isJudged(ParsedModel parsed, int configuration) {
+        return !parsed.findingRules()
+                .allows(
+                        Allowance.NO_TIME_LOCK,
+                        parsed.model().configurations().get(configuration).name());
+    }
+
+    /** Leaves a trace out if the interpreter, which goes state by state, cannot tell that it ends in a time lock. */
+    private static Witness replayable(Witness witness, Model model) {
+        try {
+            new Witnesses(model, new Interpreter(model)).verify(witness);
+            return witness;
+        } catch (NoVerdictException tooManyStates) {
+            return witness.withoutMoves();
+        }
     }
 
     private static TimeLockSample sample(PartAnswer answer, Runnable interruption) {

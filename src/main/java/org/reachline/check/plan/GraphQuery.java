@@ -57,6 +57,11 @@ final class GraphQuery {
         for (int index = 0; index < shares.length; index++) {
             answer(index);
         }
+        for (int index = 0; index < shares.length; index++) {
+            require(carryOver(
+                    new Goal(Goal.Kind.TIME_LOCK, index, 0),
+                    new Goal(Goal.Kind.TIME_LOCK, renumbering.configuration(index), 0)));
+        }
         if (task.seeksStandstill()) {
             answerStandstills();
         }
@@ -64,6 +69,11 @@ final class GraphQuery {
 
     List<Share> shares() {
         return List.of(shares);
+    }
+
+    /** Time locks depend on the dynamics alone. */
+    boolean knowsTimeLocks() {
+        return kept.outcome().knowsTimeLocks();
     }
 
     /** Returns the goals that are met and have their kept paths. */

@@ -77,7 +77,7 @@ final class GraphReuse {
             List<Witness> witnesses = new ArrayList<>(query.witnesses());
             witnesses.addAll(tracing.trace(task, query.sightings()));
             Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
-            return Optional.of(new Outcome(true, query.shares(), witnesses, work, verdicts))
+            return Optional.of(new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()))
                     .filter(outcome -> outcome.definitive() || !kept.composed())
                     .map(Answer::reusing);
         } catch (NoVerdictException unsettled) {

@@ -1,11 +1,12 @@
 package org.reachline.explore.coordinator;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.concurrent.Coroutine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -17,21 +18,20 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
-import org.reachline.property.ClaimJudge;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController} takes them to the counts. It has their sets judged, if the task has claims. It then dismisses them, and finds the paths
- * to what they sighted, also if they ended without a verdict. With a core to spare, it begins on those paths at once.
+ * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController}
+ * takes them to the counts, and {@link AfterCount} on
+ * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a
+ * verdict. With a core to spare, it begins on those paths during the search.
  */
 public final class Coordinator extends Actor {
     /** A search that is over by then was bounded. */
@@ -54,7 +54,7 @@ public final class Coordinator extends Actor {
     private boolean proofTried;
     private boolean searching = true;
     private @Nullable Runnable restart;
-    private @Nullable Judging judging;
+    private @Nullable AfterCount afterCount;
     private @Nullable Paths paths;
     private @Nullable Tracing tracing;
     private @Nullable NoVerdictException noVerdict;
@@ -62,26 +62,17 @@ public final class Coordinator extends Actor {
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
     private record Tracing(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {}
 
-    /** The claims are being judged. */
-    private record Judging(CountedOwners owners, Coroutine judge) {}
-
     private final class AfterSearch implements SearchController.Finish {
         @Override
         public void counted(CountedOwners owners) {
-            Task task = session.space().task();
-            if (task.claims().isEmpty()) {
-                finish(true, List.of());
-                return;
-            }
-            Coroutine judge = new Coroutine();
-            judging = new Judging(owners, judge);
-            OwnedSets sets = new OwnedSets(task.model(), orders -> judge.await(then -> owners.run(orders, then)));
-            judge.start("judge", () -> ClaimJudge.judge(task, sets), verdicts -> finish(true, verdicts));
+            afterCount = new AfterCount(
+                    session, ledger, owners, paths(), session.nanoTime() - startNanos, found -> finish(true, found));
+            afterCount.start();
         }
 
         @Override
         public void stopped() {
-            finish(false, List.of());
+            finish(false, AfterCount.Findings.NONE);
         }
     }
 
@@ -127,8 +118,8 @@ public final class Coordinator extends Actor {
         heardNanos = session.nanoTime();
         ledger.record(status);
         checkpoints.record(status);
-        if (judging != null) {
-            judging.owners().record(status);
+        if (afterCount != null) {
+            afterCount.record(status);
         }
         for (Note note : status.notes()) {
             if (note instanceof Note.Lost lost) {
@@ -173,7 +164,7 @@ public final class Coordinator extends Actor {
         if (searching
                 && handle.suspending()
                 && (handle.progress().phase() == Progress.Phase.RESTORING
-                        || (judging != null && !checkpoints.busy()))) {
+                        || (afterCount != null && afterCount.judgesClaims() && !checkpoints.busy()))) {
             throw new InterruptedAttemptException("suspended");
         }
         if (searching && restart != null) {
@@ -183,6 +174,9 @@ public final class Coordinator extends Actor {
             session.space().refuseIfUnbounded();
         }
         long restNanos = waves.advance();
+        if (afterCount != null && afterCount.advance()) {
+            return 0;
+        }
         boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
     }
@@ -196,7 +190,7 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
-        endJudging();
+        endAfterCount();
         checkpoints.abandonDraft();
         roster.dismissAll(() -> {
             // What the workers noted as they left is of no concern to the new ones.
@@ -206,23 +200,34 @@ public final class Coordinator extends Actor {
     }
 
     /** No worker is needed for the paths, so none is waited for, and no fault of theirs matters any more. */
-    private void finish(boolean complete, List<Verdict> verdicts) {
+    private void finish(boolean complete, AfterCount.Findings found) {
         searching = false;
         if (!complete) {
             paths().close();
         }
         List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
         List<Sighting> goals = complete ? ledger.sightings() : ledger.faults().subList(0, 1);
+        List<Witness> timeLocks = Objects.requireNonNullElse(found.timeLocks(), List.of());
         trace(goals, Long.MAX_VALUE, witnesses -> {
             leave();
             handle.complete(
-                    new Outcome(complete, shares, witnesses, ledger.work(), verdicts),
+                    new Outcome(
+                            complete,
+                            shares,
+                            Stream.concat(witnesses.stream(), timeLocks.stream())
+                                    .toList(),
+                            ledger.work(),
+                            found.verdicts(),
+                            found.timeLocks() != null),
                     complete ? ledger.markingLists() : List.of());
         });
     }
 
     @Override
     protected void fail(Message.Failure failure) {
+        if (afterCount != null && afterCount.endsAt(failure)) {
+            return;
+        }
         RuntimeException cause = failure.toException();
         if (!searching
                 || !(cause instanceof NoVerdictException limit)
@@ -248,7 +253,7 @@ public final class Coordinator extends Actor {
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
-        endJudging();
+        endAfterCount();
         handle.show(ledger.traced(0));
         Runnable begin = () -> {
             waves.cancelAll();
@@ -275,15 +280,15 @@ public final class Coordinator extends Actor {
         handle.fail(cause instanceof NoVerdictException limit ? limit.withWitnesses(found) : cause);
     }
 
-    private void endJudging() {
-        if (judging != null) {
-            judging.judge().close();
-            judging = null;
+    private void endAfterCount() {
+        if (afterCount != null) {
+            afterCount.close();
+            afterCount = null;
         }
     }
 
     private void leave() {
-        endJudging();
+        endAfterCount();
         searching = false;
         roster.dismissAll(() -> {});
         if (paths != null) {

@@ -17,12 +17,19 @@ final class CountedOwners {
     private final Poller poller;
     private final Order.Assign assignment;
     private final List<SetOrder.Answer> answers = new ArrayList<>();
+    private final boolean searchBackward;
     private boolean turned;
 
-    CountedOwners(SearchController.Parts parts, Poller poller, Order.Assign counted) {
+    CountedOwners(SearchController.Parts parts, Poller poller, Order.Assign counted, boolean searchBackward) {
+        this.searchBackward = searchBackward;
         this.parts = parts;
         this.poller = poller;
         assignment = new Order.Assign(counted.epoch() + 1, counted.owners(), counted.map());
+    }
+
+    /** Whether they can take orders at all. */
+    boolean searchBackward() {
+        return searchBackward;
     }
 
     /** Gives all the answers to some orders, once they are done. A search for a path is done with its first answer. */

@@ -64,7 +64,7 @@ final class OwnedSets implements ReachableSets {
 
     @Override
     public Optional<List<Move>> path(State start, int through, int goal) {
-        if (ask(new SetOrder.Seek(List.of(start), through, goal)).stream()
+        if (ask(new SetOrder.Seek(start, through, goal)).stream()
                 .allMatch(answer -> answer.states().isEmpty())) {
             return Optional.empty();
         }

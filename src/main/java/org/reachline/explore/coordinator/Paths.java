@@ -42,12 +42,37 @@ final class Paths implements AutoCloseable {
         return advance(sightings);
     }
 
-    /** Works once the search has freed its memory, also on what lacked memory before. Returns whether more is left. */
-    boolean advanceAfterSearch(List<Sighting> sightings) {
-        if (!searchEnded && tracer == null) {
-            searchEnded = true;
+    /** Lets the goals for which memory was lacking be tried again, unless a tracer is at work. Returns whether it has. */
+    boolean retry() {
+        if (tracer == null) {
             tried.retainAll(settled.keySet());
         }
+        return tracer == null;
+    }
+
+    /** Returns the sighted goals that have neither a path nor are known to lie too deep for one. */
+    List<Goal> open(List<Sighting> sightings) {
+        keepFound();
+        return sightings.stream()
+                .map(Sighting::goal)
+                .filter(goal -> !settled.containsKey(goal))
+                .toList();
+    }
+
+    /** Takes a path that was found otherwise, so that no tracer seeks it further. */
+    void add(Witness witness) {
+        if (witness.path() == Witness.Path.WHOLE) {
+            settled.putIfAbsent(witness.goal(), witness);
+            tried.add(witness.goal());
+            if (settled.keySet().containsAll(tried)) {
+                close();
+            }
+        }
+    }
+
+    /** Works once the search has freed its memory, also on what lacked memory before. Returns whether more is left. */
+    boolean advanceAfterSearch(List<Sighting> sightings) {
+        searchEnded = searchEnded || retry();
         return advance(sightings) || !searchEnded;
     }
 
@@ -77,7 +102,8 @@ final class Paths implements AutoCloseable {
         }
     }
 
-    private boolean advance(List<Sighting> sightings) {
+    /** Works with whatever memory is left. Returns whether more can be done now. */
+    boolean advance(List<Sighting> sightings) {
         if (tracer == null) {
             List<Sighting> untried = sightings.stream()
                     .filter(sighting -> !tried.contains(sighting.goal()))
@@ -101,7 +127,7 @@ final class Paths implements AutoCloseable {
         if (tracer != null) {
             tracer.witnesses().stream()
                     .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)
-                    .forEach(witness -> settled.put(witness.goal(), witness));
+                    .forEach(witness -> settled.putIfAbsent(witness.goal(), witness));
         }
     }
 }

@@ -363,7 +363,13 @@ final class SearchController {
         phase = Progress.Phase.COUNTING;
         poller.poll(Order.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
-                parts.finish().counted(new CountedOwners(parts, poller, balancer.current()));
+                parts.finish()
+                        .counted(new CountedOwners(
+                                parts,
+                                poller,
+                                balancer.current(),
+                                session.space().searchesBackward()
+                                        && !parts.spill().spilling()));
             } else {
                 poller.afterPause(this::count);
             }

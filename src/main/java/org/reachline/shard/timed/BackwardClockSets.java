@@ -133,8 +133,8 @@ final class BackwardClockSets implements BackwardShards {
                 IntUnaryOperator timed = setOf(stays);
                 fill(set, marking -> ground.preimages().lasting(timed.applyAsInt(marking), time));
             }
-            case SetOrder.Seek(List<State> starts, int through, int goal) ->
-                begin(ReachableSets.ALL, new PathPass(ground, starts, setOf(through), setOf(goal)));
+            case SetOrder.Seek(State start, int through, int goal) ->
+                begin(ReachableSets.ALL, new PathPass(ground, start, setOf(through), setOf(goal)));
             case SetOrder.Walk(State from) -> then(() -> walk(from));
             case SetOrder.Count(int set) -> {
                 IntUnaryOperator states = setOf(set);
@@ -157,6 +157,8 @@ final class BackwardClockSets implements BackwardShards {
                 begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.ANY));
             case SetOperation.ProgressPredecessors(int targets) ->
                 begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.POSITIVE));
+            case SetOperation.TimeLocked(int among) ->
+                begin(set, new TimeLockPass(ground, setOf(among), local.timeIsFree(among)));
             case SetOperation.SomePath(int through, int goal) ->
                 begin(set, new SomePathPass(ground, setOf(through), setOf(goal)));
             case SetOperation.EveryPath(int through, int goal) ->
@@ -289,9 +291,9 @@ final class BackwardClockSets implements BackwardShards {
         turnsLeft -= turnsLeft == Integer.MAX_VALUE ? 0 : 1;
         int moves = running.advance(mail);
         if (running instanceof PathPass path) {
-            State reached = path.reached();
-            if (reached != null || memory.roomBytes() < memory.heldBytes() / HELD_PER_ROOM) {
-                answers.add(SetOrder.Answer.of(reached == null ? List.of() : List.of(reached)));
+            List<State> reached = path.reached();
+            if (!reached.isEmpty() || memory.roomBytes() < memory.heldBytes() / HELD_PER_ROOM) {
+                answers.add(SetOrder.Answer.of(reached));
                 passing = false;
             }
         }
@@ -305,6 +307,7 @@ final class BackwardClockSets implements BackwardShards {
     }
 
     private void update(IntUnaryOperator keep) {
+        ground.preimages().forgetSets();
         for (int[] column : Iterables.concat(List.of(markings.visited.cells), sets.values())) {
             Arrays.setAll(column, marking -> keep.applyAsInt(column[marking]));
         }

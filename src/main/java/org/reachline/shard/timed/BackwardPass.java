@@ -101,6 +101,10 @@ abstract class BackwardPass implements ClockSets.Roots {
         }
     }
 
+    final int pending(int marking) {
+        return pending[marking];
+    }
+
     final int pendingCount() {
         return size;
     }

@@ -94,6 +94,11 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
+    public boolean searchesBackward() {
+        return true;
+    }
+
+    @Override
     public int usefulOwners(long pendingWork) {
         int owners = (int) Math.sqrt(pendingWork / WORK_PER_PAIR);
         return owners < FEWEST_OWNERS ? 1 : Math.min(owners, ShardFunction.GROUPS);

@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.reachline.clocks.BackwardSets;
 import org.reachline.model.Formula;
+import org.reachline.model.Switch;
 import org.reachline.property.SetOperation;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.Preimages;
@@ -52,6 +53,24 @@ final class LocalOperations {
                 combining(left, right, graph.sets().diagrams()::union);
             case SetOperation.Difference(int left, int right) -> combining(left, right, backward::difference);
             default -> throw new IllegalArgumentException("it needs a backward pass: " + operation);
+        };
+    }
+
+    /** Does the same for the states of a set in which time can pass, all clocks have stopped or an urgent switch is open. */
+    IntUnaryOperator timeIsFree(int among) {
+        IntUnaryOperator states = sets.apply(among);
+        IntUnaryOperator urgent = satisfying(graph.codec().nets().task().model().switchesBySource().stream()
+                .<Formula>map(indexes -> new Formula.Or(indexes.stream()
+                        .map(graph.codec().nets()::switchAt)
+                        .filter(Switch::urgent)
+                        .map(Switch::guard)
+                        .toList()))
+                .toList());
+        return marking -> {
+            int set = states.applyAsInt(marking);
+            return set == EMPTY || urgent.applyAsInt(marking) != EMPTY
+                    ? set
+                    : preimages.waitingOrStopped(set, markings.shapeOf(marking));
         };
     }
 

@@ -2,8 +2,6 @@ package org.reachline.shard.timed;
 
 import static org.reachline.clocks.Sets.EMPTY;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -14,7 +12,7 @@ import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
 
 /**
- * Searches back from a goal until it meets a start, and then follows its own steps forwards.
+ * Searches back from a goal until it meets the start, and then follows its own steps forwards.
  *
  * <p>It logs why states became pending: they have an edge into some news of a target. Those were pending earlier, also if
  * another owner has them, so a walk from any logged state ends at the goal, and reads each owner's log once, from its end.
@@ -29,34 +27,31 @@ final class PathPass extends SomePathPass {
     private final SetGraph graph;
     private final IntUnaryOperator goal;
     private final IntColumn log;
-    private final Int2ObjectMap<State> starts = new Int2ObjectOpenHashMap<>();
+    private final State start;
+    private final int startMarking;
     private final StateSets source;
     private final Moves moves;
-    private @Nullable State reached;
+    private boolean reached;
 
-    /** The starts are reachable, and their markings differ. */
-    PathPass(Ground ground, List<State> starts, IntUnaryOperator through, IntUnaryOperator goal) {
+    PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal) {
         super(ground, through, goal);
         this.goal = goal;
         graph = ground.graph();
         log = new IntColumn(ground.memory());
         source = graph.newSources(1);
         moves = ground.moves();
-        starts.forEach(start -> this.starts.put(markings.ownNumberOf(start), start));
+        this.start = start;
+        startMarking = markings.ownNumberOf(start);
     }
 
-    /** Returns a start that has a path, once that is known. */
-    @Nullable
-    State reached() {
-        return reached;
+    /** Returns the start once it has a path, and else no state. */
+    List<State> reached() {
+        return reached ? List.of(start) : List.of();
     }
 
     @Override
     int accept(int marking, int states) {
-        State start = starts.get(marking);
-        if (start != null && graph.contains(states, start)) {
-            reached = start;
-        }
+        reached |= marking == startMarking && graph.contains(states, start);
         super.accept(marking, states);
         return states;
     }

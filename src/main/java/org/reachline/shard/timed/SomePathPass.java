@@ -21,8 +21,9 @@ class SomePathPass extends BackwardPass {
 
     @Override
     void begin(int marking) {
-        left[marking] = diagrams.intern(backward.difference(through.applyAsInt(marking), goal.applyAsInt(marking)));
-        offer(marking, goal.applyAsInt(marking));
+        int arrived = goal.applyAsInt(marking);
+        left[marking] = diagrams.intern(backward.difference(through.applyAsInt(marking), arrived));
+        offer(marking, arrived);
     }
 
     @Override
@@ -36,7 +37,9 @@ class SomePathPass extends BackwardPass {
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        offer(source, sources(source, left[source], effect, news));
+        if (left[source] != EMPTY && left[source] != pending(source)) {
+            offer(source, sources(source, left[source], effect, news));
+        }
     }
 
     @Override

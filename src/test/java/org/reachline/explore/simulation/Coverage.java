@@ -17,6 +17,8 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
+import org.reachline.property.SetOperation;
+import org.reachline.shard.SetOrder;
 import org.reachline.shard.timed.ClockSetSpace;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
@@ -41,7 +43,9 @@ final class Coverage {
         DIVIDED_SPILLED_GROUP,
         SAVED_SPILLED_SHARDS,
         JUDGED_ON_SEVERAL_NODES,
-        JUDGED_AGAIN
+        JUDGED_AGAIN,
+        SOUGHT_TIME_LOCKS,
+        WALKED_A_PATH
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
@@ -126,6 +130,11 @@ final class Coverage {
             judging.add(envelope.attempt());
             note(Feature.JUDGED_ON_SEVERAL_NODES, Seat.nodesOf(counted.owners()).size() > 1);
             note(Feature.JUDGED_AGAIN, judging.size() > 1);
+        } else if (order instanceof Order.OnSets(List<SetOrder> orders)) {
+            note(Feature.WALKED_A_PATH, orders.getLast() instanceof SetOrder.Walk);
+            note(
+                    Feature.SOUGHT_TIME_LOCKS,
+                    orders.getLast() instanceof SetOrder.Compute(int _, SetOperation.TimeLocked _));
         } else if (order instanceof Order.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
         } else if (order instanceof Order.Assign next) {

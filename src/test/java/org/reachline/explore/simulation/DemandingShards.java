@@ -5,15 +5,17 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import org.reachline.shard.BackwardShards;
 import org.reachline.shard.MemoryShards;
+import org.reachline.shard.Shards;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 
 /** Tables that make a small model run out of memory in the middle of any work, as a large one would. */
 final class DemandingShards extends AbstractInvocationHandler {
-    private final MemoryShards real;
     private final MemoryAccount memory;
-    private final long bytesPerState;
+    private Shards real;
+    private long bytesPerState;
     private boolean owning;
 
     private DemandingShards(MemoryShards real, MemoryPool pool, long bytesPerState) {
@@ -40,6 +42,12 @@ final class DemandingShards extends AbstractInvocationHandler {
                 memory.close();
                 memory.take(
                         owning ? bytesPerState * Arrays.stream(real.states()).sum() : 0);
+            }
+            case "turnBackward" -> {
+                real = (Shards) result;
+                // The moves between the markings take about as much as their sets.
+                bytesPerState *= 2;
+                result = Reflection.newProxy(BackwardShards.class, this);
             }
             case "memoryBytes" -> result = (long) result + memory.heldBytes();
             case "close" -> memory.close();

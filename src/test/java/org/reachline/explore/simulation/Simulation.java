@@ -59,7 +59,8 @@ final class Simulation {
                 2 << random.nextInt(4),
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
-                Integer.MAX_VALUE);
+                Integer.MAX_VALUE,
+                seed % 3 == 0 ? 0 : Limits.DEFAULT.forwardPathNanos());
         int machines = 1 + random.nextInt(nodeCount);
         peers = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))

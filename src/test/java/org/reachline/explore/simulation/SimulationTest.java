@@ -42,6 +42,8 @@ class SimulationTest {
             Map.entry(Coverage.Feature.WITHHELD_CREDIT, 9),
             Map.entry(Coverage.Feature.LOST_A_FILE, 1),
             Map.entry(Coverage.Feature.LED_WITHOUT_THREADS, 30),
+            Map.entry(Coverage.Feature.SOUGHT_TIME_LOCKS, 5),
+            Map.entry(Coverage.Feature.WALKED_A_PATH, 2),
             Map.entry(Coverage.Feature.SPILLED, 6),
             Map.entry(Coverage.Feature.MOVED_SPILLED_SHARDS, 6),
             Map.entry(Coverage.Feature.DIVIDED_SPILLED_GROUP, 4),

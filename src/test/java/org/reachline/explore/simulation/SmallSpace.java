@@ -86,6 +86,11 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     }
 
     @Override
+    public boolean searchesBackward() {
+        return real.searchesBackward();
+    }
+
+    @Override
     public int usefulOwners(long pendingWork) {
         return Math.clamp(pendingWork / markingsPerOwner, 1, Integer.MAX_VALUE);
     }

@@ -1,0 +1,178 @@
+package org.reachline.explore.coordinator;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Coroutine;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.message.Message;
+import org.reachline.explore.message.Status;
+import org.reachline.property.ClaimJudge;
+import org.reachline.property.GoalSearch;
+import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+import org.reachline.warning.TimeLockProof;
+
+/**
+ * Keeps the owners for what needs their sets once they are counted. Used by the coordinator's thread.
+ *
+ * <p>It judges the task's claims, and then looks for time locks where the net's structure does not rule them out. Last come the
+ * paths to what was sighted. The forward search for those is nearly always quick. If it is not, or runs out of memory, the owners
+ * search backwards meanwhile, and the first path counts.
+ */
+final class AfterCount implements AutoCloseable {
+    private final Session session;
+    private final Task task;
+    private final Ledger ledger;
+    private final CountedOwners owners;
+    private final Paths paths;
+    private final Consumer<Findings> then;
+    private final OwnedSets sets;
+    private final long forwardNanos;
+    private Coroutine running = new Coroutine();
+    private Stage stage = Stage.CLAIMS;
+    private List<Verdict> verdicts = List.of();
+    private @Nullable List<Witness> timeLocks;
+    private long backwardFromNanos;
+
+    /** @param timeLocks is null if they are not known */
+    record Findings(List<Verdict> verdicts, @Nullable List<Witness> timeLocks) {
+        static final Findings NONE = new Findings(List.of(), null);
+    }
+
+    private enum Stage {
+        CLAIMS,
+        TIME_LOCKS,
+        FORWARD_PATHS,
+        BOTH_PATHS
+    }
+
+    /** The search has taken some time. {@code then} is called once the owners are no longer needed. */
+    AfterCount(
+            Session session,
+            Ledger ledger,
+            CountedOwners owners,
+            Paths paths,
+            long searchNanos,
+            Consumer<Findings> then) {
+        this.session = session;
+        this.ledger = ledger;
+        this.owners = owners;
+        this.paths = paths;
+        this.then = then;
+        task = session.space().task();
+        sets = new OwnedSets(task.model(), orders -> running.await(answered -> owners.run(orders, answered)));
+        forwardNanos = Math.min(searchNanos, session.environment().limits().forwardPathNanos());
+    }
+
+    void start() {
+        if (task.claims().isEmpty()) {
+            seekTimeLocks();
+        } else {
+            run(() -> ClaimJudge.judge(task, sets), judged -> {
+                verdicts = judged;
+                seekTimeLocks();
+            });
+        }
+    }
+
+    private void seekTimeLocks() {
+        stage = Stage.TIME_LOCKS;
+        List<Integer> suspects = TimeLockProof.suspects(task.model(), ledger.shares(task.model()));
+        if (suspects.isEmpty()) {
+            seekPaths(List.of());
+        } else if (owners.searchBackward()) {
+            run(() -> new GoalSearch(task, sets).timeLocks(suspects), this::seekPaths);
+        } else {
+            end();
+        }
+    }
+
+    private void seekPaths(List<Witness> locks) {
+        timeLocks = locks;
+        stage = Stage.FORWARD_PATHS;
+        paths.retry();
+        backwardFromNanos = session.nanoTime() + forwardNanos;
+        if (!owners.searchBackward() || paths.open(ledger.sightings()).isEmpty()) {
+            end();
+        }
+    }
+
+    /** Does a bounded part of the forward search for paths, and returns whether more can be done now. */
+    boolean advance() {
+        if (stage == Stage.CLAIMS || stage == Stage.TIME_LOCKS) {
+            return false;
+        }
+        if (stage == Stage.FORWARD_PATHS && session.nanoTime() - backwardFromNanos >= 0) {
+            stage = Stage.BOTH_PATHS;
+            searchBackward(paths.open(ledger.sightings()));
+            return true;
+        }
+        boolean more = paths.advance(ledger.sightings());
+        if (!more && paths.open(ledger.sightings()).isEmpty()) {
+            end();
+        } else if (!more && stage == Stage.FORWARD_PATHS) {
+            backwardFromNanos = session.nanoTime();
+            return true;
+        }
+        return more;
+    }
+
+    private void searchBackward(List<Goal> goals) {
+        List<Goal> open =
+                goals.stream().filter(paths.open(ledger.sightings())::contains).toList();
+        if (open.isEmpty()) {
+            end();
+        } else {
+            run(() -> new GoalSearch(task, sets).witness(open.getFirst()), witness -> {
+                paths.add(witness);
+                searchBackward(open.subList(1, open.size()));
+            });
+        }
+    }
+
+    /** Hears of the answer to every wave. */
+    void record(Status status) {
+        owners.record(status);
+    }
+
+    /** Whether the answer cannot do without the work at hand. */
+    boolean judgesClaims() {
+        return stage == Stage.CLAIMS;
+    }
+
+    /**
+     * Ends with what it has if that is the best answer to a failure, and tells whether it has. Paths can be sought without the
+     * owners. A lack of memory leaves the time locks unknown, whereas another attempt gets over a lost node.
+     */
+    boolean endsAt(Message.Failure failure) {
+        boolean ends = switch (stage) {
+            case CLAIMS -> false;
+            case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
+            case FORWARD_PATHS, BOTH_PATHS ->
+                !failure.defect() && failure.reason() != NoVerdictException.Reason.CANCELLED;
+        };
+        if (ends) {
+            end();
+        }
+        return ends;
+    }
+
+    private <T> void run(Supplier<T> code, Consumer<T> next) {
+        running = new Coroutine();
+        running.start("sets", code, next);
+    }
+
+    private void end() {
+        then.accept(new Findings(verdicts, timeLocks));
+    }
+
+    @Override
+    public void close() {
+        running.close();
+    }
+}

@@ -1,0 +1,132 @@
+package org.reachline.property;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Formula;
+import org.reachline.model.Invariant;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.task.Goal;
+import org.reachline.task.Task;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+
+/**
+ * Finds time locks, and the paths to any goals, from the sets of a task's reachable states. The task may have several entries,
+ * and switches that lead outside. It blocks while the sets do.
+ */
+public final class GoalSearch {
+    private final Task task;
+    private final Model model;
+    private final ReachableSets sets;
+
+    /** Lies above the numbers that a {@link ClaimJudge} has used. */
+    private int lastSet = Integer.MAX_VALUE / 2;
+
+    public GoalSearch(Task task, ReachableSets sets) {
+        this.task = task;
+        this.sets = sets;
+        model = task.model();
+    }
+
+    /** Returns a witness for each of some configurations that has a time lock. */
+    public List<Witness> timeLocks(List<Integer> configurations) {
+        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
+            int among = where(algebra, index -> configurations.contains(index) ? Formula.always() : never());
+            int locked = algebra.of(new SetOperation.TimeLocked(among));
+            List<Witness> witnesses = new ArrayList<>();
+            for (int configuration : sets.isEmpty(locked) ? List.<Integer>of() : configurations) {
+                int own = algebra.intersection(locked, within(algebra, configuration, Formula.always()));
+                if (!sets.isEmpty(own)) {
+                    witnesses.add(pathInto(algebra, own, new Goal(Goal.Kind.TIME_LOCK, configuration, 0)));
+                }
+            }
+            return witnesses;
+        }
+    }
+
+    /** Returns the witness of a goal that some state meets. */
+    public Witness witness(Goal goal) {
+        int index = goal.configuration();
+        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
+            int own = within(algebra, index, Formula.always());
+            int meeting = switch (goal.kind()) {
+                case INVARIANT -> {
+                    Invariant invariant =
+                            model.configurations().get(index).invariants().get(goal.index());
+                    yield within(algebra, index, new Formula.Not(invariant.formula()));
+                }
+                case EXIT ->
+                    within(algebra, index, model.switches().get(goal.index()).guard());
+                case DEADLOCK -> algebra.difference(own, withEdge(algebra));
+                case STANDSTILL -> algebra.difference(algebra.intersection(own, withEdge(algebra)), moving(algebra));
+                case TIME_LOCK -> algebra.of(new SetOperation.TimeLocked(own));
+            };
+            return pathInto(algebra, meeting, goal);
+        }
+    }
+
+    private int withEdge(SetAlgebra algebra) {
+        return algebra.union(
+                algebra.of(new SetOperation.Predecessors(ReachableSets.ALL)),
+                opening(algebra, change -> change.target() == Switch.OUTSIDE));
+    }
+
+    /** Returns the states from which some path fires a transition that falls due, within the task or outside. */
+    private int moving(SetAlgebra algebra) {
+        List<List<Integer>> fallingDue = model.configurations().stream()
+                .map(net -> IntStream.range(0, net.transitions().size())
+                        .filter(transition -> net.transitions().get(transition).fallsDue())
+                        .boxed()
+                        .toList())
+                .toList();
+        int atOnce = algebra.union(
+                algebra.of(new SetOperation.Fires(fallingDue)), opening(algebra, Switch::leadsToMovement));
+        return algebra.somePath(ReachableSets.ALL, atOnce);
+    }
+
+    private int opening(SetAlgebra algebra, Predicate<Switch> wanted) {
+        List<List<Integer>> switches = model.switchesBySource();
+        return where(
+                algebra,
+                index -> new Formula.Or(switches.get(index).stream()
+                        .map(model.switches()::get)
+                        .filter(wanted)
+                        .map(Switch::guard)
+                        .toList()));
+    }
+
+    private int within(SetAlgebra algebra, int configuration, Formula formula) {
+        return where(algebra, index -> index == configuration ? formula : never());
+    }
+
+    private int where(SetAlgebra algebra, IntFunction<Formula> formulaOf) {
+        return algebra.of(new SetOperation.Marking(
+                IntStream.range(0, model.configurations().size())
+                        .mapToObj(formulaOf)
+                        .toList()));
+    }
+
+    private static Formula never() {
+        return new Formula.Not(Formula.always());
+    }
+
+    private Witness pathInto(SetAlgebra algebra, int set, Goal goal) {
+        List<State> entries = task.entries().stream()
+                .map(entry -> State.declared(model, entry))
+                .toList();
+        State start = entries.get(
+                entries.size() == 1
+                        ? 0
+                        : sets.members(algebra.somePath(ReachableSets.ALL, set), entries)
+                                .nextSetBit(0));
+        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, start, Witness.MAX_MOVES);
+        Verdict.Trace trace = builder.build(() -> builder.goTo(ReachableSets.ALL, set));
+        return new Witness(goal, start.configuration(), trace.moves(), trace.path());
+    }
+}

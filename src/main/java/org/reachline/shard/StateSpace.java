@@ -3,6 +3,7 @@ package org.reachline.shard;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.model.State;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
@@ -63,6 +64,12 @@ public interface StateSpace {
     default boolean searchesBackward() {
         return false;
     }
+
+    /**
+     * Returns a search for paths that is slow, but needs only about the memory of one owner with all states. The task has been
+     * counted under this encoding. Throws {@link org.reachline.task.NoVerdictException} if it cannot even begin.
+     */
+    PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files);
 
     /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
     int usefulOwners(long pendingWork);

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.symbolic.MarkingExpansion;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
@@ -16,10 +17,10 @@ final class PathBuilder {
     private final SetGraph graph;
     private final ReachedMarkings markings;
     private final VisitLog log;
-    private final Expansion expansion;
+    private final MarkingExpansion expansion;
     private final Interpreter interpreter;
 
-    PathBuilder(SetGraph graph, ReachedMarkings markings, VisitLog log, Expansion expansion) {
+    PathBuilder(SetGraph graph, ReachedMarkings markings, VisitLog log, MarkingExpansion expansion) {
         this.graph = graph;
         this.markings = markings;
         this.log = log;
@@ -29,11 +30,7 @@ final class PathBuilder {
 
     /** Begins the path to a state of a visit that meets the goal. */
     Walk begin(Goal goal, int visit) {
-        open(visit, log.visit(visit).set());
-        State state = goal.kind() == Goal.Kind.STANDSTILL
-                ? expansion.standstill().orElseThrow()
-                : expansion.pick(subset -> goal.kind() != Goal.Kind.DEADLOCK || expansion.anyDeadlock(subset));
-        return new Walk(goal, visit, state);
+        return new Walk(goal, visit, open(visit, log.visit(visit).set()).stateMeeting(goal));
     }
 
     /** A path that is being built, from its end. */
@@ -60,7 +57,7 @@ final class PathBuilder {
                 return Optional.of(Witness.untraced(goal, Witness.Path.TOO_LONG));
             }
             State target = state;
-            state = expansion.pick(subset -> open(visit, subset).leadsTo(key, target));
+            state = expansion.predecessorOf(key, target);
             backwards.add(interpreter.moveBetween(state, target).orElseThrow());
             return Optional.empty();
         }
@@ -81,7 +78,7 @@ final class PathBuilder {
         }
         parents.sort(Comparator.comparingInt(parent -> log.visit(parent).depth()));
         for (int parent : parents) {
-            Expansion opened = open(parent, log.visit(parent).set());
+            MarkingExpansion opened = open(parent, log.visit(parent).set());
             if (parents.size() == 1 || opened.leadsTo(key, state)) {
                 return parent;
             }
@@ -90,8 +87,7 @@ final class PathBuilder {
     }
 
     /** Turns to some states of a visit's marking. */
-    private Expansion open(int visit, int set) {
-        expansion.open(markings.key(log.visit(visit).marking()), set);
-        return expansion;
+    private MarkingExpansion open(int visit, int set) {
+        return expansion.open(markings.key(log.visit(visit).marking()), set);
     }
 }

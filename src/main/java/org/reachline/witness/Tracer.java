@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.reachline.shard.PathSearch;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
@@ -15,7 +16,7 @@ import org.reachline.task.Witness;
  * Finds the paths to some sighted goals, a slice at a time. It has a witness for each goal at any moment, so a lack of
  * memory or time costs only traces. One thread uses it at a time.
  */
-public final class Tracer implements AutoCloseable {
+public final class Tracer implements PathSearch {
     private final Task task;
     private final List<Sighting> sightings;
     private final MemoryPool memory;
@@ -32,7 +33,7 @@ public final class Tracer implements AutoCloseable {
         finished = sightings.isEmpty();
     }
 
-    /** Does a bounded amount of work, and returns whether more is left. */
+    @Override
     public boolean advance() {
         if (finished) {
             return false;
@@ -52,11 +53,12 @@ public final class Tracer implements AutoCloseable {
         return !finished;
     }
 
+    @Override
     public long visits() {
         return search == null ? 0 : search.visits();
     }
 
-    /** Returns a witness for each goal, with the paths that are found by now. */
+    @Override
     public List<Witness> witnesses() {
         Map<Goal, Witness> byGoal = new LinkedHashMap<>();
         if (search != null) {

@@ -13,7 +13,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Sighting;
-import org.reachline.symbolic.MarkingGoals;
+import org.reachline.symbolic.MarkingExpansion;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
@@ -36,11 +36,9 @@ final class WitnessSearch implements AutoCloseable {
     private final VisitLog log;
     private final SearchOrder order;
     private final PathBuilder paths;
-    private final Expansion expansion;
-    private final MarkingGoals markingGoals;
+    private final MarkingExpansion expansion;
     private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
     private final List<Witness> found = new ArrayList<>();
-    private final List<Goal> met = new ArrayList<>();
 
     /** The goals that a visit has met, and whose paths are not yet begun. */
     private final Queue<Reached> reached = new ArrayDeque<>();
@@ -61,8 +59,7 @@ final class WitnessSearch implements AutoCloseable {
             markings = new ReachedMarkings(graph, memory);
             log = new VisitLog(memory);
             order = new SearchOrder(graph.codec(), markings, memory);
-            expansion = new Expansion(graph);
-            markingGoals = new MarkingGoals(graph.codec(), wanted::containsKey);
+            expansion = new MarkingExpansion(graph, wanted::containsKey);
             paths = new PathBuilder(graph, markings, log, expansion);
             task.entries().forEach(entry -> graph.entry(entry, (key, set) -> offer(VisitLog.NONE, key, key, set)));
         } catch (RuntimeException | Error failure) {
@@ -122,18 +119,7 @@ final class WitnessSearch implements AutoCloseable {
         }
         int visit = log.add(new VisitLog.Visit(marking, fresh, arrival, depth));
         int[] key = markings.key(marking);
-        int configuration = graph.codec().configurationOf(key, 0);
-        expansion.open(key, fresh);
-        met.clear();
-        markingGoals.find(key, 0, met::add);
-        Goal deadlock = new Goal(Goal.Kind.DEADLOCK, configuration, 0);
-        if (wanted.containsKey(deadlock) && expansion.anyDeadlock(fresh)) {
-            met.add(deadlock);
-        }
-        Goal standstill = new Goal(Goal.Kind.STANDSTILL, configuration, 0);
-        if (wanted.containsKey(standstill) && expansion.standstill().isPresent()) {
-            met.add(standstill);
-        }
+        List<Goal> met = expansion.open(key, fresh).goalsMet();
         expansion.expand((target, set) -> offer(visit, key, target, set));
         for (Goal goal : met) {
             if (wanted.remove(goal) != null) {

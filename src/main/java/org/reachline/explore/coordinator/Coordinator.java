@@ -13,6 +13,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
@@ -65,6 +66,12 @@ public final class Coordinator extends Actor {
     private final class AfterSearch implements SearchController.Finish {
         @Override
         public void counted(CountedOwners owners) {
+            paths().fallBackOn(goals -> session.space()
+                    .frugalPaths(
+                            ledger.encoding(),
+                            goals,
+                            session.environment().memory(),
+                            session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), Seat.COORDINATOR))));
             afterCount = new AfterCount(
                     session, ledger, owners, paths(), session.nanoTime() - startNanos, found -> finish(true, found));
             afterCount.start();

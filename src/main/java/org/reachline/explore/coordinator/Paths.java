@@ -5,10 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.reachline.shard.PathSearch;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.witness.Tracer;
@@ -25,8 +28,9 @@ final class Paths implements AutoCloseable {
     /** The goals that have been given to a tracer. */
     private final Set<Goal> tried = new HashSet<>();
 
-    private @Nullable Tracer tracer;
+    private @Nullable PathSearch tracer;
     private boolean searchEnded;
+    private @Nullable Function<List<Goal>, PathSearch> lastResort;
 
     Paths(Task task, MemoryPool memory) {
         this.task = task;
@@ -73,7 +77,22 @@ final class Paths implements AutoCloseable {
     /** Works once the search has freed its memory, also on what lacked memory before. Returns whether more is left. */
     boolean advanceAfterSearch(List<Sighting> sightings) {
         searchEnded = searchEnded || retry();
-        return advance(sightings) || !searchEnded;
+        return advance(sightings) || !searchEnded || beginLastResort(open(sightings));
+    }
+
+    /** Sets the search for the goals that lack memory even after the search. */
+    void fallBackOn(Function<List<Goal>, PathSearch> search) {
+        lastResort = search;
+    }
+
+    private boolean beginLastResort(List<Goal> goals) {
+        try {
+            tracer = goals.isEmpty() || lastResort == null ? null : lastResort.apply(goals);
+        } catch (NoVerdictException noRoom) {
+            // It costs only the paths.
+        }
+        lastResort = null;
+        return tracer != null;
     }
 
     /** Returns the effort that the tracer at work has made. */

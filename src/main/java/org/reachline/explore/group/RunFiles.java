@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.spill.SpillFiles;
+import org.reachline.shard.SpillFiles;
 import org.reachline.transport.Peer;
 
 /** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */

@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.spill.SpillFiles;
+import org.reachline.shard.SpillFiles;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;

@@ -2,7 +2,7 @@ package org.reachline.explore.node;
 
 import java.io.UncheckedIOException;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.spill.SpillFiles;
+import org.reachline.shard.SpillFiles;
 import org.reachline.task.NoVerdictException;
 
 /** A worker's spilled states, in its run's folder. They leave room on the disk for the catalog and the store. */

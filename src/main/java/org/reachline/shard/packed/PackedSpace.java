@@ -9,10 +9,13 @@ import org.reachline.graph.StateGraphs;
 import org.reachline.model.State;
 import org.reachline.shard.Division;
 import org.reachline.shard.MemoryShards;
+import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
 import org.reachline.store.Store;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 
@@ -69,6 +72,11 @@ public final class PackedSpace implements StateSpace {
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
         return new BitSelection(samples).divide(owners, currentFunction);
+    }
+
+    @Override
+    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
+        return new BreadthFirstPaths(task, graphOf(encoding), goals, memory, files, portions);
     }
 
     @Override

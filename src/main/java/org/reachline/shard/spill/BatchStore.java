@@ -6,6 +6,7 @@ import com.github.luben.zstd.Zstd;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.reachline.shard.SpillFiles;
 import org.reachline.task.NoVerdictException;
 
 /** One owner's batches on disk, compressed. Closing it deletes them. One thread uses it. */

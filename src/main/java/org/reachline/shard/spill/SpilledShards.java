@@ -17,6 +17,7 @@ import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SpillFiles;
 
 /**
  * An owner's markings in files, of which one {@link Slice} at a time is in tables of another kind.

@@ -2,16 +2,20 @@ package org.reachline.shard.timed;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.encoding.Unboundedness;
 import org.reachline.model.State;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Division;
 import org.reachline.shard.MemoryShards;
+import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
@@ -61,9 +65,19 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
+        return withAccount(pool, memory -> new ClockSetShards(codecOf(encoding), growth, memory, seed, portions));
+    }
+
+    @Override
+    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool pool, SpillFiles files) {
+        return withAccount(pool, memory -> new LayeredPaths(codecOf(encoding), goals, memory, files, portions));
+    }
+
+    /** Makes what will close its own account. */
+    private static <T> T withAccount(MemoryPool pool, Function<MemoryAccount, T> make) {
         MemoryAccount memory = new MemoryAccount(pool);
         try {
-            return new ClockSetShards(codecOf(encoding), growth, memory, seed, portions);
+            return make.apply(memory);
         } catch (RuntimeException | Error failure) {
             memory.close();
             throw failure;

@@ -8,7 +8,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -37,6 +40,24 @@ class HardModelsTest {
         return IntStream.range(0, count)
                 .mapToObj(index -> line.replace("#", "" + index))
                 .collect(Collectors.joining("\n"));
+    }
+
+    /** The goal looks like the start, yet lies behind the far corner. So a guided search would have to hold most markings. */
+    @ParameterizedTest
+    @CsvSource({"'', 60, 6", "'[0, 1]', 30, 6"})
+    void aGoalThatMisleadsTheGuidedSearchHasItsPathInTheMemoryOfTheCount(String window, int side, int mebibytes) {
+        String text = """
+                module Axis { output condition far = not near  place near = %d, gone
+                  transition out : near%s -> gone  transition back : gone%2$s -> near }
+                module Trap { input condition x, y, z  place ok = 1, fault  transition boom : ok -> fault when x and y and z }
+                configuration C { instance a : Axis  instance b : Axis  instance c : Axis  instance trap : Trap
+                  connect a.far -> trap.x  connect b.far -> trap.y  connect c.far -> trap.z
+                  invariant safe : trap.ok or a.gone + b.gone + c.gone > 0 }""".formatted(side, window);
+
+        assertThat(explore(text, mebibytes << 20, Long.MAX_VALUE).witnesses())
+                .filteredOn(witness -> witness.goal().kind() == Goal.Kind.INVARIANT)
+                .singleElement()
+                .matches(witness -> witness.moves().size() > 6 * side);
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.spill.SpillFiles;
+import org.reachline.shard.SpillFiles;
 import org.reachline.transport.Peer;
 
 /**

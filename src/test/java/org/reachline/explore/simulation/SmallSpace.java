@@ -8,12 +8,15 @@ import org.reachline.encoding.PackedGraphs;
 import org.reachline.model.State;
 import org.reachline.shard.Division;
 import org.reachline.shard.MemoryShards;
+import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
 import org.reachline.shard.packed.PackedSpace;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.store.Store;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
@@ -88,6 +91,11 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     @Override
     public boolean searchesBackward() {
         return real.searchesBackward();
+    }
+
+    @Override
+    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
+        return real.frugalPaths(encoding, goals, memory, files);
     }
 
     @Override

@@ -3,9 +3,7 @@ package org.reachline.shard.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -28,35 +26,17 @@ import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
+import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 
 /** One owner with real tables, in a pool that holds only a small part of them. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SpilledShardsTest {
     private final MemoryPool pool = new MemoryPool(2 << 20);
-    private final Files files = new Files();
+    private final MemoryFiles files = new MemoryFiles();
     private int freeSwaps = Limits.DEFAULT.freeSwaps();
     private int turns;
     private IntConsumer beforeTurn = _ -> {};
-
-    private static final class Files implements SpillFiles {
-        final Map<Long, byte[]> contents = new HashMap<>();
-
-        @Override
-        public void write(long number, byte[] content) {
-            contents.put(number, content);
-        }
-
-        @Override
-        public byte[] read(long number) {
-            return contents.get(number);
-        }
-
-        @Override
-        public void delete(long number) {
-            contents.remove(number);
-        }
-    }
 
     @AfterEach
     void nothingIsLeft() {

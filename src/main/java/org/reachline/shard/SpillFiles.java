@@ -1,4 +1,4 @@
-package org.reachline.shard.spill;
+package org.reachline.shard;
 
 /** One owner's numbered files, which need not survive a crash. Calls block, and throw if a file is lost or damaged. */
 public interface SpillFiles {

@@ -1,0 +1,194 @@
+package org.reachline.shard.packed;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.graph.Expander;
+import org.reachline.graph.StateBuffer;
+import org.reachline.graph.StateGraph;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.shard.PathSearch;
+import org.reachline.shard.Portions;
+import org.reachline.shard.SpillFiles;
+import org.reachline.shard.packed.table.Shape;
+import org.reachline.shard.packed.table.VisitedSet;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryAccount;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+
+/**
+ * Finds shortest paths by searching all states again, breadth first, on one thread. It needs no more memory than their visited set,
+ * and so serves where a guided search has too little.
+ *
+ * <p>Its queue lies in files and is kept. States are expanded in <i>chunks</i>, and it notes where each chunk's new successors
+ * begin. So a state's predecessor is found by expanding one chunk again.
+ */
+final class BreadthFirstPaths implements PathSearch {
+    private static final int CHUNK_STATES = 512;
+
+    private final Task task;
+    private final StateGraph graph;
+    private final Shape shape;
+    private final Interpreter interpreter;
+    private final MemoryPool pool;
+    private final MemoryAccount memory;
+    private final Expander expander;
+    private final StateFiles queue;
+    private final StateBuffer successors = new StateBuffer();
+    private final long[] chunk;
+    private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
+    private final Set<Goal> wanted;
+
+    // For each chunk, the positions in the queue of its first state and of its first new successor.
+    private final LongArrayList chunkStarts = new LongArrayList();
+    private final LongArrayList successorStarts = new LongArrayList();
+
+    /** The goals that were met, with the positions of their states. The walk back from the first may have begun. */
+    private final Deque<Met> met = new ArrayDeque<>();
+
+    private final List<Move> backwards = new ArrayList<>();
+    private @Nullable VisitedSet visited;
+    private long expanded;
+    private long levelEnd;
+    private int depth;
+
+    private record Met(Goal goal, long position) {}
+
+    /** Every reachable state fits the graph's encoding. */
+    BreadthFirstPaths(
+            Task task, StateGraph graph, List<Goal> goals, MemoryPool pool, SpillFiles files, Portions portions) {
+        this.task = task;
+        this.graph = graph;
+        this.pool = pool;
+        memory = new MemoryAccount(pool);
+        shape = Shape.of(graph);
+        interpreter = new Interpreter(task.model());
+        expander = graph.newExpander();
+        queue = new StateFiles(shape, files, portions.batchBytes());
+        chunk = new long[CHUNK_STATES * shape.words()];
+        wanted = new HashSet<>(goals);
+        goals.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.NOT_FOUND)));
+    }
+
+    @Override
+    public boolean advance() {
+        try {
+            if (!met.isEmpty()) {
+                stepBack(met.removeFirst());
+            } else if (visited == null) {
+                begin();
+            } else {
+                expandChunk(visited);
+            }
+        } catch (NoVerdictException noRoom) {
+            wanted.clear();
+        }
+        return !wanted.isEmpty() || !met.isEmpty();
+    }
+
+    private void begin() {
+        visited = new VisitedSet(shape, pool, 1);
+        for (int entry : task.entries()) {
+            long[] state = graph.entry(entry);
+            queue.add(state, visited.keepNew(state, 1));
+        }
+        levelEnd = queue.size();
+    }
+
+    private void expandChunk(VisitedSet known) {
+        if (expanded == levelEnd) {
+            levelEnd = queue.size();
+            checkState(expanded < levelEnd, "no path leads to a goal that was met");
+            if (++depth > Witness.MAX_MOVES) {
+                wanted.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.TOO_LONG)));
+                wanted.clear();
+                return;
+            }
+        }
+        int count = queue.read(expanded, (int) Math.min(CHUNK_STATES, levelEnd - expanded), chunk);
+        successors.setLength(0);
+        int done = expander.expand(chunk, 0, count, successors);
+        for (Expander.Sighting sighting : expander.sightings()) {
+            if (wanted.remove(sighting.goal())) {
+                met.add(new Met(sighting.goal(), expanded + sighting.index()));
+            }
+        }
+        int fresh = known.keepNew(successors.words(), successors.length() / shape.words());
+        if (fresh > 0) {
+            memory.take(3L * Long.BYTES);
+            chunkStarts.add(expanded);
+            successorStarts.add(queue.size());
+            queue.add(successors.words(), fresh);
+        }
+        expanded += done;
+    }
+
+    private void stepBack(Met end) {
+        queue.read(end.position(), 1, chunk);
+        State state = graph.unpack(chunk, 0);
+        int found = LongArrays.binarySearch(successorStarts.elements(), 0, successorStarts.size(), end.position());
+        int index = found >= 0 ? found : ~found - 1;
+        if (index < 0) {
+            witnesses.put(
+                    end.goal(), new Witness(end.goal(), state.configuration(), List.copyOf(backwards.reversed())));
+            backwards.clear();
+            return;
+        }
+        long[] target = Arrays.copyOf(chunk, shape.words());
+        long position = chunkStarts.getLong(index);
+        while (!leadsTo(position, target)) {
+            position++;
+        }
+        backwards.add(interpreter.moveBetween(graph.unpack(chunk, 0), state).orElseThrow());
+        met.addFirst(new Met(end.goal(), position));
+    }
+
+    /** A state and its hint always give the same successors, with the same hints. It leaves that state in the chunk. */
+    private boolean leadsTo(long position, long[] target) {
+        queue.read(position, 1, chunk);
+        successors.setLength(0);
+        expander.expand(chunk, 0, 1, successors);
+        for (int at = 0; at < successors.length(); at += target.length) {
+            if (Arrays.equals(successors.words(), at, at + target.length, target, 0, target.length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public List<Witness> witnesses() {
+        return List.copyOf(witnesses.values());
+    }
+
+    @Override
+    public long visits() {
+        return expanded;
+    }
+
+    @Override
+    public void close() {
+        try (memory;
+                queue) {
+            if (visited != null) {
+                visited.close();
+            }
+        }
+    }
+}

@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
 import org.reachline.compose.ComponentUse;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
@@ -11,11 +12,13 @@ import org.reachline.task.Work;
  * A task's outcome and how it was got.
  *
  * @param components the component spaces that this run built or reused
+ * @param restored the configurations whose states came from the store, though others were computed
  * @param changed the paths of the basic instances whose nets the store had never seen
  */
-public record Answer(Outcome outcome, Source source, List<ComponentUse> components, List<String> changed) {
+public record Answer(
+        Outcome outcome, Source source, List<ComponentUse> components, List<String> changed, Set<Integer> restored) {
     public Answer(Outcome outcome, Source source, List<ComponentUse> components) {
-        this(outcome, source, components, List.of());
+        this(outcome, source, components, List.of(), Set.of());
     }
     /** Returns the number of states, or the largest long if there are more. */
     public long states() {
@@ -27,7 +30,7 @@ public record Answer(Outcome outcome, Source source, List<ComponentUse> componen
     }
 
     public Answer withWork(Work work) {
-        return new Answer(outcome.withWork(work), source, components, changed);
+        return new Answer(outcome.withWork(work), source, components, changed, restored);
     }
 
     /** Returns the answer of a run that did no work but take this outcome from another. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,18 +63,23 @@ final class Attempt {
 
     /** Returns a composition without components, whose work holds only the explored states. */
     Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
+        return run(task, layOut, new Restoration(Map.of()));
+    }
+
+    Composition run(Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration) {
         Tuning tuning = workshop.tuning();
         try (meter) {
-            List<LevelLayout> layouts = layOut.apply(meter);
+            List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter));
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
             Reachability reachability = new Reachability(symbolic);
+            restoration.load(symbolic, reachability);
             searching = reachability;
             reachability.run();
             searching = null;
             estimate(reachability);
             searched = true;
             List<Share> shares = symbolic.modes.stream()
-                    .map(mode -> Census.of(symbolic, mode, reachability))
+                    .map(mode -> restoration.share(mode).orElseGet(() -> Census.of(symbolic, mode, reachability)))
                     .toList();
             List<Witness> witnesses = new WitnessSearch(symbolic, reachability).find(tuning);
             long explored = layouts.stream()
@@ -83,7 +89,7 @@ final class Attempt {
             return new Composition(
                     new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0)),
                     List.of(),
-                    new ComposedMarkings(symbolic, reachability));
+                    new ComposedGraph(symbolic, reachability, shares, restoration.restored()));
         }
     }
 

@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import java.util.List;
+import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
 import org.reachline.space.SpaceLimitException;
@@ -33,13 +34,18 @@ public final class Composer {
      *     which says nothing about exploring it; or whatever the budget throws
      */
     public Composition compose(Task task, Budget budget) {
+        return compose(task, budget, Map.of());
+    }
+
+    /** Does the same, and does not compute again the states that are known of some configurations. */
+    public Composition compose(Task task, Budget budget, Map<Integer, KeptStates.Known> known) {
         if (hasAnytimeWithDeadline(task.model())) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "composition does not handle an anytime transition with a finite interval; use --method explore");
         }
         try {
-            return new Contest(task, workshop, budget).run();
+            return new Contest(task, workshop, budget).run(known);
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());

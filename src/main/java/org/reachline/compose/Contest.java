@@ -3,6 +3,7 @@ package org.reachline.compose;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.layout.Layouts;
 import org.reachline.model.Instance;
@@ -59,13 +60,13 @@ final class Contest {
         nextChallenge = workshop.tuning().challengeWork();
     }
 
-    Composition run() {
+    Composition run(Map<Integer, KeptStates.Known> known) {
         budget.poll(0);
         Composition won = null;
         while (won == null) {
             try {
                 won = new Attempt(workshop, this::pollFavourite)
-                        .run(task, meter -> layouts.build(favourite, meter, this::used));
+                        .run(task, meter -> layouts.build(favourite, meter, this::used), new Restoration(known));
             } catch (Dismissed _) {
                 won = challengersOutcome;
             }
@@ -76,7 +77,7 @@ final class Contest {
         List<Witness> witnesses =
                 outcome.witnesses().stream().map(scale::stretch).toList();
         return new Composition(
-                new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components), won.markings());
+                new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components), won.graph());
     }
 
     private void used(Instance instance, boolean built) {

@@ -44,6 +44,13 @@ final class Reachability {
                 .max(task.counter.largestUnfinished());
     }
 
+    /** Takes all that a configuration has, before {@link #run}. */
+    void restore(Mode mode, int allEntered, int allMoments) {
+        entered.get(mode.index()).add(allEntered);
+        moments.get(mode.index()).set(allMoments);
+        passOn(mode);
+    }
+
     void run() {
         boolean grew = true;
         while (grew) {
@@ -52,12 +59,16 @@ final class Reachability {
                 if (forest.difference(entered(mode), moments(mode)) != Forest.EMPTY) {
                     grew = true;
                     extend(mode);
-                    for (Passage passage : task.leaving(mode)) {
-                        if (passage.carry().isPresent()) {
-                            entered.get(passage.target()).add(task.cross(passage, moments(mode)));
-                        }
-                    }
+                    passOn(mode);
                 }
+            }
+        }
+    }
+
+    private void passOn(Mode mode) {
+        for (Passage passage : task.leaving(mode)) {
+            if (passage.carry().isPresent()) {
+                entered.get(passage.target()).add(task.cross(passage, moments(mode)));
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.markings;
 
-import com.github.luben.zstd.Zstd;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
-import org.reachline.store.NumberReader;
 import org.reachline.task.NoVerdictException;
 
 /**
@@ -21,7 +19,7 @@ import org.reachline.task.NoVerdictException;
  * would take too much memory throws {@link NoVerdictException}. Not thread-safe.
  */
 public final class MarkingSet {
-    private static final int ROOT = 1;
+    private static final int ROOT = DiagramLevel.FIRST_NODE;
 
     /** A formula that ties many far levels together has too many rests. */
     private static final long MOST_BYTES_PER_QUESTION = 64 << 20;
@@ -29,7 +27,7 @@ public final class MarkingSet {
     private static final int BYTES_PER_REST = 1 << 10;
     private static final int BYTES_PER_COUNT = 32;
 
-    private final Level[] levels;
+    private final DiagramLevel[] levels;
     private final int placeCount;
 
     /** For each place, the first and the last level that give it tokens. */
@@ -40,11 +38,9 @@ public final class MarkingSet {
     /** {@code places} gives, for each place of the diagram's configuration, its index in questions and answers. */
     public MarkingSet(MarkingDiagram diagram, int[] places) {
         placeCount = places.length;
-        NumberReader in = new NumberReader(Zstd.decompress(diagram.compressed(), diagram.plainLength()));
-        levels = new Level[in.readInt()];
+        levels = DiagramLevel.read(diagram, places);
         for (int level = 0; level < levels.length; level++) {
-            levels[level] = new Level(in, places);
-            for (int place : levels[level].places) {
+            for (int place : levels[level].places()) {
                 firstLevels.putIfAbsent(place, level);
                 lastLevels.put(place, level);
             }
@@ -81,9 +77,9 @@ public final class MarkingSet {
     private int[] markingOf(int[] edges) {
         long[] tokens = new long[placeCount];
         for (int index = 0; index < levels.length; index++) {
-            Level level = levels[index];
-            for (int local = 0; local < level.places.length; local++) {
-                tokens[level.places[local]] += level.tokens(level.values[edges[index]], local);
+            DiagramLevel level = levels[index];
+            for (int local = 0; local < level.places().length; local++) {
+                tokens[level.places()[local]] += level.tokens(level.values()[edges[index]], local);
             }
         }
         return Arrays.stream(tokens).mapToInt(Math::toIntExact).toArray();
@@ -135,9 +131,9 @@ public final class MarkingSet {
                 return !never && index == levels.length;
             }
             searched.set(node);
-            Level level = levels[index];
-            for (int edge = level.starts[node]; edge < level.starts[node + 1]; edge++) {
-                if (after(level.values[edge]).find(level.children[edge], edges)) {
+            DiagramLevel level = levels[index];
+            for (int edge = level.starts()[node]; edge < level.starts()[node + 1]; edge++) {
+                if (after(level.values()[edge]).find(level.children()[edge], edges)) {
                     edges[index] = edge;
                     return true;
                 }
@@ -149,7 +145,7 @@ public final class MarkingSet {
             if (never || index == levels.length) {
                 return never ? BigInteger.ZERO : BigInteger.ONE;
             }
-            Level level = levels[index];
+            DiagramLevel level = levels[index];
             if (counts.length == 0) {
                 question.charge((long) BYTES_PER_COUNT * level.nodes());
                 counts = new BigInteger[level.nodes()];
@@ -157,9 +153,9 @@ public final class MarkingSet {
             BigInteger sum = counts[node];
             if (sum == null) {
                 sum = BigInteger.ZERO;
-                for (int edge = level.starts[node]; edge < level.starts[node + 1]; edge++) {
-                    BigInteger below = after(level.values[edge]).count(level.children[edge]);
-                    long weight = level.weights[edge];
+                for (int edge = level.starts()[node]; edge < level.starts()[node + 1]; edge++) {
+                    BigInteger below = after(level.values()[edge]).count(level.children()[edge]);
+                    long weight = level.weights()[edge];
                     sum = sum.add(weight == 1 ? below : below.multiply(BigInteger.valueOf(weight)));
                 }
                 counts[node] = sum;
@@ -173,14 +169,14 @@ public final class MarkingSet {
         }
 
         private Rest learn(int value) {
-            Level level = levels[index];
+            DiagramLevel level = levels[index];
             if (byValue.length == 0) {
-                question.charge(BYTES_PER_REST + (long) Integer.BYTES * level.valueCount + level.nodes() / Byte.SIZE);
-                byValue = new Rest[level.valueCount];
+                question.charge(BYTES_PER_REST + (long) Integer.BYTES * level.valueCount() + level.nodes() / Byte.SIZE);
+                byValue = new Rest[level.valueCount()];
                 BitSet read = new BitSet();
                 formula.places().forEach(read::set);
-                localsRead = IntStream.range(0, level.places.length)
-                        .filter(local -> read.get(level.places[local]))
+                localsRead = IntStream.range(0, level.places().length)
+                        .filter(local -> read.get(level.places()[local]))
                         .toArray();
             }
             List<Long> tokens = new ArrayList<>();
@@ -195,68 +191,11 @@ public final class MarkingSet {
         private Rest fill(List<Long> tokens) {
             Map<Integer, Long> given = new HashMap<>();
             for (int read = 0; read < localsRead.length; read++) {
-                given.put(levels[index].places[localsRead[read]], tokens.get(read));
+                given.put(levels[index].places()[localsRead[read]], tokens.get(read));
             }
             return question.at(
                     index + 1,
                     PartialFormulas.fill(formula, given, place -> lastLevels.getOrDefault(place, 0) > index));
-        }
-    }
-
-    /** One level, as {@link DiagramWriter} wrote it. */
-    private static final class Level {
-        final int[] starts;
-        final int[] values;
-        final int[] children;
-        final long[] weights;
-        final int[] places;
-        final int valueCount;
-        private final long[] tokens;
-
-        Level(NumberReader in, int[] renumbered) {
-            starts = new int[in.readInt() + 1];
-            values = new int[in.readInt()];
-            children = new int[values.length];
-            weights = new long[values.length];
-            for (int node = 0; node < nodes(); node++) {
-                starts[node + 1] = starts[node] + in.readInt();
-            }
-            Arrays.setAll(values, _ -> in.readInt());
-            for (int edge = 0, newest = 0; edge < children.length; edge++) {
-                int distance = in.readInt();
-                children[edge] = newest + 1 - (distance >>> 1 ^ -(distance & 1));
-                newest = Math.max(newest, children[edge]);
-            }
-            Arrays.setAll(weights, _ -> in.readLong());
-            places = new int[in.readInt()];
-            Arrays.setAll(places, _ -> renumbered[in.readInt()]);
-            valueCount = in.readInt();
-            tokens = new long[valueCount * places.length];
-            Arrays.setAll(tokens, _ -> in.readLong());
-        }
-
-        int nodes() {
-            return starts.length - 1;
-        }
-
-        long tokens(int value, int local) {
-            return tokens[value * places.length + local];
-        }
-
-        int edgeTo(int child) {
-            int edge = 0;
-            while (children[edge] != child) {
-                edge++;
-            }
-            return edge;
-        }
-
-        int nodeOf(int edge) {
-            int node = ROOT;
-            while (starts[node + 1] <= edge) {
-                node++;
-            }
-            return node;
         }
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
+import org.reachline.check.Source;
 import org.reachline.compose.ComponentUse;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
@@ -72,6 +73,9 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
     }
 
     private Reuse reuse(Answer answer, int configuration) {
+        if (answer.restored().contains(canonical.decodedIndex(configuration))) {
+            return new Reuse(Source.STORED, List.of(), List.of(), List.of());
+        }
         if (answer.components().isEmpty() && answer.changed().isEmpty()) {
             return new Reuse(answer.source(), List.of(), List.of(), List.of());
         }

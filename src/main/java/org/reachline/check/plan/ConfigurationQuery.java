@@ -61,8 +61,8 @@ record ConfigurationQuery(Conditions own, Conditions kept, KeptMarkings markings
                 && markings.find(Kind.ALL, both(staying, own.anyUrgentSwitch())).isEmpty();
     }
 
-    /** Takes the kept share, and the transitions that never fire in the task's indexes. */
-    Share share(Share before, List<Integer> neverFired, boolean sameDeadlocks) {
+    /** Takes the kept share, in the task's indexes. */
+    Share share(Share before, boolean sameDeadlocks) {
         BigInteger edges = requireNonNull(before.edges());
         List<Formula> removed = new ArrayList<>(kept.exits());
         for (Formula guard : own.exits()) {
@@ -74,7 +74,7 @@ record ConfigurationQuery(Conditions own, Conditions kept, KeptMarkings markings
         boolean switchOnly = sameDeadlocks
                 ? before.switchOnly()
                 : markings.find(Kind.STUCK, own.anySwitch()).isPresent();
-        return new Share(before.states(), edges, neverFired, switchOnly);
+        return new Share(before.states(), edges, before.neverFired(), switchOnly);
     }
 
     private boolean agreeWhereIdle(Formula one, Formula other) {

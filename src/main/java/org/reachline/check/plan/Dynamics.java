@@ -20,10 +20,8 @@ import org.reachline.task.Task;
 record Dynamics(byte[] bytes, Numbering numbering, List<byte[]> claims) {
     static Dynamics of(Task task) {
         Model model = task.model();
-        List<Configuration> nets = model.configurations().stream()
-                .map(net -> new Configuration(
-                        net.name(), net.places(), net.transitions(), List.of(), net.instances(), net.location()))
-                .toList();
+        List<Configuration> nets =
+                model.configurations().stream().map(Dynamics::withoutInvariants).toList();
         int[] indexes = IntStream.range(0, model.switches().size())
                 .filter(index -> model.switches().get(index).target() != Switch.OUTSIDE
                         || model.switches().get(index).urgent())
@@ -39,5 +37,10 @@ record Dynamics(byte[] bytes, Numbering numbering, List<byte[]> claims) {
                 canonical.bytes(),
                 new Numbering(own.configurations(), own.places(), own.transitions(), switches),
                 task.claims().stream().map(canonical::bytesOf).toList());
+    }
+
+    static Configuration withoutInvariants(Configuration net) {
+        return new Configuration(
+                net.name(), net.places(), net.transitions(), List.of(), net.instances(), net.location());
     }
 }

@@ -37,7 +37,7 @@ final class GraphQuery {
     /** By the kept task's index. */
     private final List<ConfigurationQuery> configurations = new ArrayList<>();
 
-    private final int keptEntry;
+    private final Model keptModel;
     private final KeptMarkings[] markings;
     private final Share[] shares;
     private final List<Witness> witnesses = new ArrayList<>();
@@ -47,13 +47,12 @@ final class GraphQuery {
     GraphQuery(Task task, Numbering own, KeptGraph kept) {
         this.task = task;
         this.kept = kept;
-        Model keptModel = CanonicalTask.decode(kept.task()).model();
-        keptEntry = keptModel.initial();
+        keptModel = CanonicalTask.decode(kept.task()).model();
         markings = new KeptMarkings[keptModel.configurations().size()];
-        renumbering = new Renumbering(keptModel, kept.numbering(), own);
+        renumbering = new Renumbering(kept.numbering(), own);
         keptWitnesses = Maps.uniqueIndex(kept.outcome().witnesses(), Witness::goal);
         shares = new Share[keptModel.configurations().size()];
-        compareWith(keptModel);
+        compare();
         for (int index = 0; index < shares.length; index++) {
             answer(index);
         }
@@ -105,14 +104,14 @@ final class GraphQuery {
                     task.model(), task.entries(), false, List.of(task.claims().get(index)));
             verdicts.add(
                     same != null
-                            ? same.mapMoves(moves -> renumbering.moves(keptEntry, moves))
+                            ? same.mapMoves(moves -> renumbering.moves(keptModel, keptModel.initial(), moves))
                             : ClaimJudge.judge(asking, new MarkingSets(task, List.of(markings), tracer))
                                     .getFirst());
         }
         return verdicts;
     }
 
-    private void compareWith(Model keptModel) {
+    private void compare() {
         ListMultimap<Integer, MarkingDiagram> diagrams =
                 Multimaps.index(kept.diagrams(), MarkingDiagram::configuration);
         List<List<Integer>> switches = task.model().switchesBySource();
@@ -148,7 +147,7 @@ final class GraphQuery {
             query.deadlock().ifPresent(sight(deadlock));
         }
         Share before = kept.outcome().shares().get(index);
-        shares[own] = query.share(before, renumbering.transitions(index, before.neverFired()), sameDeadlocks);
+        shares[own] = query.share(renumbering.share(index, before), sameDeadlocks);
     }
 
     /** Standstills depend on paths, so the kept ones hold only if no way out has changed. */
@@ -171,7 +170,7 @@ final class GraphQuery {
         if (witness.filter(met -> met.path() == Witness.Path.NOT_FOUND).isPresent()) {
             return false;
         }
-        witness.ifPresent(met -> witnesses.add(renumbering.witness(met, goal)));
+        witness.ifPresent(met -> witnesses.add(renumbering.witness(keptModel, met, goal)));
         return true;
     }
 

@@ -27,7 +27,7 @@ final class GraphReuse {
     /** Composition has its own ways to find paths. It is left to them after this part of its time, or the least time. */
     private static final int COMPOSING_PER_TRACING = 10;
 
-    private static final long LEAST_TRACING_MILLIS = 2_000;
+    private static final long LEAST_TRACING_MILLIS = 200;
 
     private final StoredResults results;
     private final MemoryPool memory;

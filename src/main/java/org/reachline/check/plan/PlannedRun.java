@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
+import org.reachline.compose.ComposedGraph;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.markings.MarkingDiagram;
@@ -35,7 +37,7 @@ final class PlannedRun implements TaskRun {
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
     private volatile int expectedCores = 1;
-    private Supplier<List<MarkingDiagram>> composedMarkings = List::of;
+    private @Nullable ComposedGraph composedGraph;
     private SpareCore spareCore = SpareCore.NONE;
 
     /** What a core of the first member is kept for, and from which size of the group on. */
@@ -56,7 +58,7 @@ final class PlannedRun implements TaskRun {
         this.members = members;
         this.explorer = explorer;
         // Others may hold the run for long after its end.
-        var _ = answer.whenComplete((_, _) -> composedMarkings = List::of);
+        var _ = answer.whenComplete((_, _) -> composedGraph = null);
     }
 
     @Override
@@ -187,14 +189,18 @@ final class PlannedRun implements TaskRun {
         return new Answer(explore().outcome().join(), Source.EXPLORED, List.of());
     }
 
-    /** Takes the markings of a composition that has answered. */
-    void composed(Supplier<List<MarkingDiagram>> markings) {
-        composedMarkings = markings;
+    /** Takes the graph of a composition that has answered. */
+    void composed(ComposedGraph graph) {
+        composedGraph = graph;
+    }
+
+    Optional<ComposedGraph> composedGraph() {
+        return Optional.ofNullable(composedGraph);
     }
 
     /** Returns the markings of whichever method has answered. */
-    Supplier<List<MarkingDiagram>> markings(Source source) {
-        return source == Source.COMPOSED ? composedMarkings : requireNonNull(exploration)::markings;
+    Supplier<List<MarkingDiagram>> markings() {
+        return composedGraph != null ? composedGraph::markings : requireNonNull(exploration)::markings;
     }
 
     void stopExploring() {

@@ -1,13 +1,16 @@
 package org.reachline.check.plan;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -17,6 +20,7 @@ import org.reachline.check.Witnesses;
 import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
 import org.reachline.compose.Composition;
+import org.reachline.compose.KeptStates;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.interpreter.Interpreter;
@@ -50,6 +54,7 @@ public final class Planner implements AutoCloseable {
     private final StoredResults results;
     private final Composer composer;
     private final GraphReuse graphs;
+    private final StageReuse stages;
     private final long leastKeptMillis;
     private final TaskHistory history;
     private final ExecutorService planners = Executors.newCachedThreadPool(
@@ -65,6 +70,7 @@ public final class Planner implements AutoCloseable {
         results = new StoredResults(store);
         composer = new Composer(store, memory);
         graphs = new GraphReuse(results, memory);
+        stages = new StageReuse(results);
         history = new TaskHistory(store);
     }
 
@@ -145,7 +151,8 @@ public final class Planner implements AutoCloseable {
         CompletableFuture<Map<String, Long>> lookUp =
                 CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose(task, run, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
+            case COMPOSE ->
+                compose(task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
             case EXPLORE -> run.awaitExploration();
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
         };
@@ -154,7 +161,12 @@ public final class Planner implements AutoCloseable {
         if (answer.outcome().complete()) {
             results.putModules(newModules.values());
         }
-        return new Answer(answer.outcome(), answer.source(), answer.components(), List.copyOf(newModules.keySet()));
+        return new Answer(
+                answer.outcome(),
+                answer.source(),
+                answer.components(),
+                List.copyOf(newModules.keySet()),
+                answer.restored());
     }
 
     /** A method that has not judged the claims has not answered the task. */
@@ -178,7 +190,8 @@ public final class Planner implements AutoCloseable {
             results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
         }
         if (outcome.complete() && computed && cpuMillis >= leastKeptMillis) {
-            graphs.keep(task, answer, cpuMillis, run.markings(answer.source()));
+            graphs.keep(task, answer, cpuMillis, run.markings());
+            run.composedGraph().ifPresent(graph -> stages.keep(CanonicalTask.decode(task), graph));
         }
         return answer;
     }
@@ -200,8 +213,8 @@ public final class Planner implements AutoCloseable {
     /** A search would seek the paths in the same way and memory that have failed, but composition may need far less. */
     private Optional<Answer> composeForPaths(Task task, PlannedRun run) {
         try {
-            return Optional.of(
-                    compose(task, run, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS)));
+            return Optional.of(compose(
+                    task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS)));
         } catch (RuntimeException | VirtualMachineError gaveUp) {
             run.throwIfCancelled();
             return Optional.empty();
@@ -212,18 +225,22 @@ public final class Planner implements AutoCloseable {
             Task task, TaskProfile profile, Optional<Forecast> forecast, CheckOptions options, PlannedRun run) {
         MethodRace race =
                 new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
-        Answer answer = race.decide(budget -> compose(task, run, budget));
+        Supplier<Map<Integer, KeptStates.Known>> known = Suppliers.memoize(() -> stages.known(task));
+        Answer answer = race.decide(budget -> compose(task, known.get(), run, budget));
         run.stopExploring();
-        if (answer.outcome().complete()) {
+        if (answer.outcome().complete() && answer.restored().isEmpty()) {
             history.record(profile, race.forecast());
         }
         return answer;
     }
 
-    private Answer compose(Task task, PlannedRun run, Budget budget) {
-        Composition composition = composer.compose(task, budget);
+    private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
+        Composition composition = composer.compose(task, budget, known);
         composition.outcome().witnesses().forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
-        run.composed(composition.markings());
-        return new Answer(composition.outcome(), Source.COMPOSED, composition.components());
+        run.composed(composition.graph());
+        Set<Integer> restored = composition.graph().restored();
+        Work work = composition.outcome().work().plus(new Work(0, 0, 0, restored.size(), 0, 0));
+        return new Answer(
+                composition.outcome().withWork(work), Source.COMPOSED, composition.components(), List.of(), restored);
     }
 }

@@ -10,23 +10,22 @@ import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.task.Goal;
+import org.reachline.task.Share;
 import org.reachline.task.Witness;
 
-/** Turns the indexes of one task into those of another with the same {@link Dynamics}. Immutable. */
+/** Turns the indexes of one task into those of another with the same canonical form. Immutable. */
 final class Renumbering {
-    private final Model source;
     private final int[] configurations;
     private final int[][] places;
     private final int[][] transitions;
     private final int[] switches;
 
-    Renumbering(Model source, Numbering from, Numbering to) {
-        this.source = source;
+    Renumbering(Numbering from, Numbering to) {
         configurations = translation(from.configurations(), to.configurations());
         switches = translation(from.switches(), to.switches());
         places = new int[configurations.length][];
         transitions = new int[configurations.length][];
-        for (int canonical = 0; canonical < configurations.length; canonical++) {
+        for (int canonical = 0; canonical < from.configurations().length; canonical++) {
             int own = from.configurations()[canonical];
             places[own] = translation(from.places()[canonical], to.places()[canonical]);
             transitions[own] = translation(from.transitions()[canonical], to.transitions()[canonical]);
@@ -47,8 +46,13 @@ final class Renumbering {
         return places[configuration];
     }
 
+    Share share(int configuration, Share share) {
+        return new Share(
+                share.states(), share.edges(), transitions(configuration, share.neverFired()), share.switchOnly());
+    }
+
     /** Returns them ascending. */
-    List<Integer> transitions(int configuration, List<Integer> indexes) {
+    private List<Integer> transitions(int configuration, List<Integer> indexes) {
         return indexes.stream()
                 .map(index -> transitions[configuration][index])
                 .sorted()
@@ -61,15 +65,18 @@ final class Renumbering {
     }
 
     /** Returns the same path as that to a goal of the other task. */
-    Witness witness(Witness witness, Goal goal) {
+    Witness witness(Model source, Witness witness, Goal goal) {
         return witness.entry() == Witness.UNKNOWN_ENTRY
                 ? Witness.untraced(goal, witness.path())
                 : new Witness(
-                        goal, configurations[witness.entry()], moves(witness.entry(), witness.moves()), witness.path());
+                        goal,
+                        configurations[witness.entry()],
+                        moves(source, witness.entry(), witness.moves()),
+                        witness.path());
     }
 
     /** The moves start in a configuration, and stay within the task. */
-    List<Move> moves(int start, List<Move> moves) {
+    List<Move> moves(Model source, int start, List<Move> moves) {
         List<Move> renumbered = new ArrayList<>();
         int current = start;
         for (Move move : moves) {

@@ -22,6 +22,7 @@ import org.reachline.task.Outcome;
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] GRAPH = "graph 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] STAGE = "stage 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;
@@ -38,7 +39,7 @@ final class StoredResults implements AutoCloseable {
         return store.get(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
     }
 
-    /** Runs work that ends in {@link #storeGraph}, and that closing waits for. */
+    /** Runs work that ends in {@link #storeGraph} or {@link #storeStage}, and that closing waits for. */
     void inBackground(Runnable work) {
         store.execute(work);
     }
@@ -46,6 +47,15 @@ final class StoredResults implements AutoCloseable {
     /** Blocks until it is stored. */
     void storeGraph(Dynamics dynamics, KeptGraph graph) {
         store.putNow(Bytes.concat(GRAPH, dynamics.bytes()), Cbor.write(graph));
+    }
+
+    Optional<StageReuse.KeptStage> stage(Stage stage) {
+        return store.get(Bytes.concat(STAGE, stage.key())).map(bytes -> Cbor.read(bytes, StageReuse.KeptStage.class));
+    }
+
+    /** Blocks until it is stored. */
+    void storeStage(Stage stage, StageReuse.KeptStage kept) {
+        store.putNow(Bytes.concat(STAGE, stage.key()), Cbor.write(kept));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */

@@ -65,6 +65,7 @@ final class GraphReuseTest {
     private final MemoryStore store = new MemoryStore();
     private final AtomicInteger queried = new AtomicInteger();
     private final AtomicInteger standstills = new AtomicInteger();
+    private final AtomicInteger restored = new AtomicInteger();
     private LocalExplorer explorer;
 
     @BeforeEach
@@ -82,6 +83,7 @@ final class GraphReuseTest {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> checkChain(seed, store, () -> {}));
 
         assertThat(queried.longValue()).isGreaterThan(SEEDS);
+        assertThat(restored).hasPositiveValue();
         assertThat(standstills).hasPositiveValue();
     }
 
@@ -204,7 +206,7 @@ final class GraphReuseTest {
                 .outcome();
         Answer found = plan(failing, memory);
 
-        assertThat(found.source()).isEqualTo(Source.STORED);
+        assertThat(found.outcome().work().configurationsReused()).isEqualTo(1);
         assertThat(found.outcome().shares())
                 .extracting(Share::states)
                 .containsExactly(whole.shares().getFirst().states());
@@ -212,6 +214,27 @@ final class GraphReuseTest {
         assertThat(found.outcome().witnesses())
                 .singleElement()
                 .satisfies(witness -> assertThat(witness.moves()).hasSizeGreaterThanOrEqualTo(177));
+    }
+
+    @Test
+    void anEditDownstreamOfOneWaySwitchesComputesNothingUpstreamAgain() {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 3; seed++) {
+            Random random = new Random(seed);
+            String line = Models.PUSHER + """
+                    configuration Slower extends Slow { instance cyl : Cylinder(%d) }
+                    switch slow_down : Slow -> Slower when ctl.holding keep ctl
+                    switch early : Fast -> Slow when ctl.waiting keep ctl
+                    """;
+            MemoryStore own = new MemoryStore();
+            for (int travel : List.of(7, 8 + random.nextInt(40))) {
+                Task task = Task.of(Models.parse(line.formatted(travel)));
+                CanonicalTask canonical = CanonicalTask.of(task);
+                Answer answer = plan(canonical.bytes(), CheckOptions.DEFAULT, own, memory);
+
+                Outcomes.assertRight(task, canonical.restore(answer.outcome()));
+                assertThat(answer.restored()).hasSize(travel == 7 ? 0 : 2);
+            }
+        }
     }
 
     private Answer plan(Task task, MemoryPool plannersMemory) {
@@ -283,6 +306,7 @@ final class GraphReuseTest {
             queried.incrementAndGet();
             standstills.addAndGet(Outcomes.hasStandstill(answer.outcome()) ? 1 : 0);
         }
+        restored.addAndGet(answer.restored().size());
         return answer.outcome();
     }
 

@@ -1,0 +1,51 @@
+package org.reachline.check.plan;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.reachline.canonical.Numbering;
+import org.reachline.compose.ComposedGraph;
+import org.reachline.compose.KeptStates;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+
+/** Keeps the states that composition found for each {@link Stage}, so that it need not find them again. Thread-safe. */
+final class StageReuse {
+    private final StoredResults results;
+
+    /** A stage's stored value, in the indexes of the task that it was found in. */
+    record KeptStage(Numbering numbering, Map<Integer, KeptStates> states) {}
+
+    StageReuse(StoredResults results) {
+        this.results = results;
+    }
+
+    /** Does its work in the background. */
+    void keep(Task task, ComposedGraph graph) {
+        results.inBackground(() -> {
+            for (Stage stage : Stage.of(task)) {
+                Map<Integer, KeptStates> states = new HashMap<>();
+                stage.configurations().forEach(index -> graph.states(index).ifPresent(own -> states.put(index, own)));
+                if (states.size() == stage.configurations().size()) {
+                    results.storeStage(stage, new KeptStage(stage.numbering(), states));
+                }
+            }
+        });
+    }
+
+    /** Returns the known states of some configurations. May block. */
+    Map<Integer, KeptStates.Known> known(Task task) {
+        Map<Integer, KeptStates.Known> known = new HashMap<>();
+        for (Stage stage : Stage.of(task)) {
+            results.stage(stage).ifPresent(kept -> {
+                Renumbering renumbering = new Renumbering(kept.numbering(), stage.numbering());
+                kept.states().forEach((index, states) -> {
+                    Share share = renumbering.share(index, states.share());
+                    known.put(
+                            renumbering.configuration(index),
+                            new KeptStates.Known(states, share, renumbering.places(index)));
+                });
+            });
+        }
+        return known;
+    }
+}

@@ -1,0 +1,122 @@
+package org.reachline.compose;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.reachline.compose.diagram.MarkingProjection;
+import org.reachline.compose.layout.Level;
+import org.reachline.compose.layout.LevelLayout;
+import org.reachline.markings.DiagramWriter;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.markings.MarkingDiagram.Kind;
+import org.reachline.markings.PlaceGroup;
+import org.reachline.model.State;
+import org.reachline.task.Share;
+
+/**
+ * What a composition has found, copied out of its forest as far as the memory allows. It is compressed only when someone
+ * asks for it. Immutable.
+ */
+public final class ComposedGraph {
+    private static final long MOST_EDGES = 8 << 20;
+
+    private final List<Copy> markings = new ArrayList<>();
+    private final Map<Integer, StateCopies> states = new HashMap<>();
+    private final Set<Integer> restored;
+    private long edgesLeft;
+
+    private record Copy(int configuration, Kind kind, DiagramWriter writer) {
+        MarkingDiagram finish() {
+            return writer.finish(configuration, kind);
+        }
+    }
+
+    private record StateCopies(Share share, Copy moments, Copy entered) {}
+
+    ComposedGraph(SymbolicTask task, Reachability reachability, List<Share> shares, Set<Integer> restored) {
+        this.restored = restored;
+        edgesLeft = Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
+        for (Mode mode : task.modes) {
+            int moments = reachability.moments(mode);
+            boolean waits = mode.dynamics().timed() || task.model.hasAnytimeOrUrgent();
+            copyMarkings(task, mode, Kind.ALL, reachability.states(mode));
+            copyMarkings(task, mode, Kind.STUCK, task.stuck(mode, moments));
+            copyMarkings(task, mode, Kind.AT_REST, waits ? task.settled(mode, moments) : task.stuck(mode, moments));
+        }
+        if (edgesLeft < 0) {
+            markings.clear();
+        }
+        for (Mode mode : task.modes) {
+            if (mode.layout() instanceof LevelLayout.OfComponents && !restored.contains(mode.index())) {
+                copyStates(task, mode, reachability.entered(mode))
+                        .ifPresent(entered -> copyStates(task, mode, reachability.moments(mode))
+                                .ifPresent(moments -> states.put(
+                                        mode.index(), new StateCopies(shares.get(mode.index()), moments, entered))));
+            }
+        }
+    }
+
+    /** Returns the configurations whose states were known beforehand, and were not computed again. */
+    public Set<Integer> restored() {
+        return restored;
+    }
+
+    /** Returns all the markings, or none. */
+    public List<MarkingDiagram> markings() {
+        return markings.stream()
+                .filter(copy -> copy.writer().edges() > 0)
+                .map(Copy::finish)
+                .toList();
+    }
+
+    /** Returns nothing for a configuration that was restored, is a plain net or has too large a diagram. */
+    public Optional<KeptStates> states(int configuration) {
+        return Optional.ofNullable(states.get(configuration))
+                .map(own -> new KeptStates(
+                        own.share(), own.moments().finish(), own.entered().finish()));
+    }
+
+    private void copyMarkings(SymbolicTask task, Mode mode, Kind kind, int set) {
+        List<? extends Level> levels = mode.layout().levels();
+        List<PlaceGroup> groups = levels.stream()
+                .map(level -> new PlaceGroup(placesOf(level).toArray(), value -> tokensOf(level.state(value))))
+                .toList();
+        charge(MarkingProjection.of(
+                        task.forest,
+                        set,
+                        groups,
+                        (level, value) -> levels.get(level).firstWithMarking(value),
+                        edgesLeft))
+                .ifPresent(writer -> markings.add(new Copy(mode.index(), kind, writer)));
+    }
+
+    private Optional<Copy> copyStates(SymbolicTask task, Mode mode, int set) {
+        List<PlaceGroup> groups = mode.layout().levels().stream()
+                .map(level -> new PlaceGroup(
+                        IntStream.concat(placesOf(level), placesOf(level)).toArray(),
+                        value -> Longs.concat(
+                                tokensOf(level.state(value)), level.state(value).clocks())))
+                .toList();
+        return charge(MarkingProjection.of(task.forest, set, groups, (_, value) -> value, edgesLeft))
+                .map(writer -> new Copy(mode.index(), Kind.ALL, writer));
+    }
+
+    private Optional<DiagramWriter> charge(Optional<DiagramWriter> copy) {
+        edgesLeft = copy.map(writer -> edgesLeft - writer.edges()).orElse(-1L);
+        return copy;
+    }
+
+    private static IntStream placesOf(Level level) {
+        return level.places().stream().mapToInt(place -> place);
+    }
+
+    private static long[] tokensOf(State state) {
+        return Arrays.stream(state.marking()).asLongStream().toArray();
+    }
+}

@@ -1,0 +1,97 @@
+package org.reachline.compose;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.reachline.compose.diagram.DiagramLoader;
+import org.reachline.compose.layout.KnownOrders;
+import org.reachline.compose.layout.Level;
+import org.reachline.compose.layout.LevelLayout;
+import org.reachline.markings.DiagramLevel;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.task.Share;
+
+/** Gives one attempt the configurations whose states are known. One whose levels have changed is computed again. */
+final class Restoration {
+    private final Map<Integer, KeptStates.Known> known;
+    private final Map<Integer, DiagramLevel[]> moments = new TreeMap<>();
+    private final Map<Integer, Share> shares = new HashMap<>();
+
+    Restoration(Map<Integer, KeptStates.Known> known) {
+        this.known = known;
+        known.forEach((index, own) ->
+                moments.put(index, DiagramLevel.read(own.states().moments(), own.places())));
+    }
+
+    /** Returns the same levels, in the order of the known diagrams wherever that can be done. */
+    List<LevelLayout> arrange(Model model, List<LevelLayout> layouts) {
+        Map<Integer, List<int[]>> orders = new TreeMap<>();
+        moments.forEach((index, levels) -> orders.put(
+                index, Arrays.stream(levels).map(DiagramLevel::places).toList()));
+        return KnownOrders.follow(model, layouts, orders);
+    }
+
+    void load(SymbolicTask task, Reachability reachability) {
+        moments.forEach((index, levels) -> {
+            Mode mode = task.modes.get(index);
+            KeptStates.Known own = requireNonNull(known.get(index));
+            if (fit(levels, mode.layout().levels())) {
+                reachability.restore(
+                        mode,
+                        load(task, mode, DiagramLevel.read(own.states().entered(), own.places())),
+                        load(task, mode, levels));
+                shares.put(index, own.share());
+            }
+        });
+        moments.clear();
+    }
+
+    /** Returns the counts of a configuration that was loaded. */
+    Optional<Share> share(Mode mode) {
+        return Optional.ofNullable(shares.get(mode.index()));
+    }
+
+    Set<Integer> restored() {
+        return Set.copyOf(shares.keySet());
+    }
+
+    private static boolean fit(DiagramLevel[] kept, List<? extends Level> levels) {
+        return kept.length == levels.size()
+                && IntStream.range(0, kept.length)
+                        .allMatch(level -> new HashSet<>(Ints.asList(kept[level].places()))
+                                .equals(new HashSet<>(levels.get(level).places())));
+    }
+
+    private static int load(SymbolicTask task, Mode mode, DiagramLevel[] kept) {
+        int[][] values = new int[kept.length][];
+        Arrays.setAll(
+                values, level -> valuesOf(kept[level], mode.layout().levels().get(level)));
+        return DiagramLoader.load(task.forest, kept, values);
+    }
+
+    private static int[] valuesOf(DiagramLevel kept, Level level) {
+        int[] locals = level.places().stream()
+                .mapToInt(place -> Ints.indexOf(kept.places(), place))
+                .toArray();
+        return IntStream.range(0, kept.valueCount())
+                .map(value -> {
+                    State state = new State(0, new int[locals.length], new long[locals.length]);
+                    for (int place = 0; place < locals.length; place++) {
+                        state.marking()[place] = (int) kept.tokens(value, locals[place]);
+                        state.clocks()[place] = kept.tokens(value, locals.length + locals[place]);
+                    }
+                    return level.value(state);
+                })
+                .toArray();
+    }
+}

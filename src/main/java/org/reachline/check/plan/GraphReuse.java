@@ -24,15 +24,18 @@ import org.reachline.witness.Tracer;
  * goals are searched for anew. Thread-safe, and may block.
  */
 final class GraphReuse {
-    /** Composition has its own ways to find paths. It is left to them after this part of its time, or the least time. */
+    /** Composition has its own ways to find paths, and its stored states. It is left to them after this part of its time. */
     private static final int COMPOSING_PER_TRACING = 10;
 
-    private static final long LEAST_TRACING_MILLIS = 200;
+    private static final long LEAST_TRACING_MILLIS = 1_000;
 
     private final StoredResults results;
     private final MemoryPool memory;
+    private final long leastComposedMillis;
 
-    GraphReuse(StoredResults results, MemoryPool memory) {
+    /** Paths are not sought for a task that was composed in less than {@code leastComposedMillis}. */
+    GraphReuse(StoredResults results, MemoryPool memory, long leastComposedMillis) {
+        this.leastComposedMillis = leastComposedMillis;
         this.results = results;
         this.memory = memory;
     }
@@ -95,9 +98,10 @@ final class GraphReuse {
 
         Tracing(KeptGraph kept, PlannedRun run) {
             this.run = run;
-            mostMillis = kept.composed()
-                    ? Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPOSING_PER_TRACING)
-                    : Long.MAX_VALUE;
+            long millis = kept.cpuMillis() < leastComposedMillis
+                    ? 0
+                    : Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPOSING_PER_TRACING);
+            mostMillis = kept.composed() ? millis : Long.MAX_VALUE;
         }
 
         List<Witness> trace(Task task, List<Sighting> sightings) {

@@ -50,6 +50,9 @@ public final class Planner implements AutoCloseable {
     /** A quicker task is as soon done again as its graph is read. */
     private static final long LEAST_KEPT_MILLIS = 50;
 
+    /** A quicker composition finds new paths, from its stored states, before the search for them is even compiled. */
+    private static final long LEAST_COMPOSED_MILLIS = 10_000;
+
     private final MemoryPool memory;
     private final StoredResults results;
     private final Composer composer;
@@ -61,15 +64,15 @@ public final class Planner implements AutoCloseable {
             Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
 
     public Planner(Store store, MemoryPool memory) {
-        this(store, memory, LEAST_KEPT_MILLIS);
+        this(store, memory, LEAST_KEPT_MILLIS, LEAST_COMPOSED_MILLIS);
     }
 
-    Planner(Store store, MemoryPool memory, long leastKeptMillis) {
+    Planner(Store store, MemoryPool memory, long leastKeptMillis, long leastComposedMillis) {
         this.leastKeptMillis = leastKeptMillis;
         this.memory = memory;
         results = new StoredResults(store);
         composer = new Composer(store, memory);
-        graphs = new GraphReuse(results, memory);
+        graphs = new GraphReuse(results, memory, leastComposedMillis);
         stages = new StageReuse(results);
         history = new TaskHistory(store);
     }

@@ -123,7 +123,7 @@ final class GraphReuseTest {
                         CanonicalTask.of(new Task(all.model(), all.entries(), all.seeksStandstill(), List.of(claim)));
                 Task task = CanonicalTask.decode(one.bytes());
                 try (StoredResults results = new StoredResults(store)) {
-                    new GraphReuse(results, memory)
+                    new GraphReuse(results, memory, 0)
                             .answer(task, new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1)))
                             .ifPresent(answer -> {
                                 queried.incrementAndGet();
@@ -243,7 +243,7 @@ final class GraphReuseTest {
 
     private Answer plan(byte[] task, CheckOptions options, Store kept, MemoryPool plannersMemory) {
         int threads = options.spread() > 0 ? 3 : 1;
-        try (Planner planner = new Planner(kept, plannersMemory, 0)) {
+        try (Planner planner = new Planner(kept, plannersMemory, 0, 0)) {
             return planner.start(
                             task, options, LocalExplorer.group(threads), _ -> explorer.start(task, options, threads))
                     .answer()

@@ -28,3 +28,5 @@ a due transition: all that may fire without a wait and can influence it. If the 
 If nothing is found in a large part, the property is left out and a warning says so. Ending without a verdict would have taken the counts from healthy plants.
 
 On 1,486 random models, 604 with a time lock, all five built-in properties equal those of an independent explorer.
+
+The sample left all large FESTO plants undecided. The engines now [search backwards](searching-backwards.md#time-locks) where the proof fails.

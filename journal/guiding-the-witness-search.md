@@ -88,5 +88,5 @@ A goal that only the other orders find can take up to eight times the visits. Th
 
 The deep markings of GPPP-PT-C0001N0000000100 and SatelliteMemory-PT-X01000Y0032 were not reached, and that of
 DoubleExponent-PT-003 took 750,000 visits. Their counters must go far from their final values, many times over. The search
-then visits much of the graph, at about 300 bytes a marking, and may run out of memory where the counting did not. An
-exact remedy would walk back through the owners' logs.
+then visits much of the graph, at about 300 bytes a marking, and may run out of memory where the counting did not. The
+remedies are in [searching-backwards.md](searching-backwards.md).

@@ -68,8 +68,8 @@ final class BackwardClockSets implements BackwardShards {
 
     private int passSet;
     private boolean passing;
+    private boolean inRounds;
     private int swept;
-    private int turnsLeft = Integer.MAX_VALUE;
 
     /** {@code step} takes the next marking that is to be swept, and returns the one after those that it has dealt with. */
     private record Sweep(IntUnaryOperator step, Runnable end) {}
@@ -110,14 +110,11 @@ final class BackwardClockSets implements BackwardShards {
 
     @Override
     public void obey(List<SetOrder> orders) {
-        if (passing && pass instanceof PathPass) {
-            passing = false;
-        }
+        passing = false;
         if (!(orders.getFirst() instanceof SetOrder.Walk)) {
             endPass();
         }
         orders.forEach(this::plan);
-        turnsLeft = Integer.MAX_VALUE;
     }
 
     private void plan(SetOrder order) {
@@ -204,6 +201,9 @@ final class BackwardClockSets implements BackwardShards {
         mail.beginPass();
         pass = next;
         passSet = set;
+        if (inRounds) {
+            next.beginRound();
+        }
         sweep(next::begin, () -> passing = true);
     }
 
@@ -267,7 +267,7 @@ final class BackwardClockSets implements BackwardShards {
     }
 
     private boolean hasWork() {
-        return !sweeps.isEmpty() || (turnsLeft > 0 && pendingInPass() > 0);
+        return !sweeps.isEmpty() || (passing && requireNonNull(pass).canAdvance());
     }
 
     private int pendingInPass() {
@@ -288,7 +288,6 @@ final class BackwardClockSets implements BackwardShards {
     }
 
     private int advancePass(BackwardPass running) {
-        turnsLeft -= turnsLeft == Integer.MAX_VALUE ? 0 : 1;
         int moves = running.advance(mail);
         if (running instanceof PathPass path) {
             List<State> reached = path.reached();
@@ -300,10 +299,12 @@ final class BackwardClockSets implements BackwardShards {
         return 1 + moves;
     }
 
-    /** A round takes the markings that are pending when it begins, so that their sets grow together. */
     @Override
     public void beginRound(boolean admit) {
-        turnsLeft = pendingInPass();
+        inRounds = true;
+        if (pass != null) {
+            pass.beginRound();
+        }
     }
 
     private void update(IntUnaryOperator keep) {

@@ -34,11 +34,12 @@ abstract class BackwardPass implements ClockSets.Roots {
     private final List<int[]> columns = new ArrayList<>();
     private final int[] pending;
 
-    /** A ring of the markings that have pending states. */
-    private final int[] queue;
+    // The own markings, and the copies, that have pending states.
+    private final IntRing own;
+    private final IntRing copies;
 
-    private int head;
-    private int size;
+    /** How many own markings may still have their turn in this round, or -1 if that is yet to be fixed. */
+    private int turnsLeft = Integer.MAX_VALUE;
 
     /** What all passes of an owner work on. */
     record Ground(SetGraph graph, MarkingGraph markings, Preimages preimages, Moves moves, MemoryAccount memory) {}
@@ -57,7 +58,8 @@ abstract class BackwardPass implements ClockSets.Roots {
         backward = diagrams.backward();
         memory = ground.memory();
         pending = newColumn();
-        queue = memory.newInts(pending.length);
+        own = new IntRing(memory.newInts(markings.ownCount()));
+        copies = new IntRing(memory.newInts((long) markings.count() - markings.ownCount()));
     }
 
     /** Is called for each own marking before any has its turn. */
@@ -94,7 +96,7 @@ abstract class BackwardPass implements ClockSets.Roots {
         }
         int known = pending[marking];
         if (known == EMPTY) {
-            queue[(int) ((head + (long) size++) % queue.length)] = marking;
+            (marking < markings.ownCount() ? own : copies).add(marking);
             pending[marking] = diagrams.intern(states);
         } else {
             pending[marking] = known == EVERYTHING || states == EVERYTHING ? EVERYTHING : sets.union(known, states);
@@ -106,14 +108,27 @@ abstract class BackwardPass implements ClockSets.Roots {
     }
 
     final int pendingCount() {
-        return size;
+        return own.size() + copies.size();
+    }
+
+    /**
+     * Until the next round, only the copies have turns, and then the own markings that are pending after those. So news go one
+     * move back in each round, whoever owns their markings, and those that meet in a marking are followed together.
+     */
+    final void beginRound() {
+        turnsLeft = -1;
+    }
+
+    final boolean canAdvance() {
+        return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
     }
 
     /** Gives the next marking with pending states its turn, and returns how many moves enter it. */
     final int advance(Mail mail) {
-        int marking = queue[head];
-        head = head + 1 == queue.length ? 0 : head + 1;
-        size--;
+        if (copies.size() == 0 && turnsLeft != Integer.MAX_VALUE) {
+            turnsLeft = (turnsLeft < 0 ? own.size() : turnsLeft) - 1;
+        }
+        int marking = (copies.size() > 0 ? copies : own).remove();
         int news = pending[marking];
         pending[marking] = EMPTY;
         if (marking < markings.ownCount()) {
@@ -146,6 +161,7 @@ abstract class BackwardPass implements ClockSets.Roots {
 
     void free() {
         columns.forEach(memory::free);
-        memory.free(queue);
+        memory.free(own.cells);
+        memory.free(copies.cells);
     }
 }

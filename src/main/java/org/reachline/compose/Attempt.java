@@ -79,7 +79,10 @@ final class Attempt {
             estimate(reachability);
             searched = true;
             List<Share> shares = symbolic.modes.stream()
-                    .map(mode -> restoration.share(mode).orElseGet(() -> Census.of(symbolic, mode, reachability)))
+                    .map(mode -> restoration
+                            .share(mode)
+                            .map(kept -> Census.addingExits(1, kept, symbolic, mode, reachability))
+                            .orElseGet(() -> Census.of(symbolic, mode, reachability)))
                     .toList();
             List<Witness> witnesses = new WitnessSearch(symbolic, reachability).find(tuning);
             long explored = layouts.stream()

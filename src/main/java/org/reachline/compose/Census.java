@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -42,10 +44,27 @@ final class Census {
         return new Census(task, mode).take(reachability.moments(mode), reachability.states(mode));
     }
 
-    private Share take(int moments, int states) {
+    /** Returns a share as it would be with the edges of the switches that leave the task counted so many times more. */
+    static Share addingExits(int times, Share share, SymbolicTask task, Mode mode, Reachability reachability) {
+        Census census = new Census(task, mode);
+        task.leaving(mode).stream()
+                .filter(passage -> passage.carry().isEmpty())
+                .forEach(exit -> census.add(reachability.states(mode), exit.guard()));
+        return new Share(
+                share.states(),
+                requireNonNull(share.edges()).add(census.edges.multiply(BigInteger.valueOf(times))),
+                share.neverFired(),
+                census.switchOnly(reachability.moments(mode)));
+    }
+
+    private boolean switchOnly(int moments) {
         int stuck = task.stuck(mode, moments);
-        boolean switchOnly = task.leaving(mode).stream()
+        return task.leaving(mode).stream()
                 .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
+    }
+
+    private Share take(int moments, int states) {
+        boolean switchOnly = switchOnly(moments);
 
         BigInteger count = task.counter.size(states);
         countEdges(states);

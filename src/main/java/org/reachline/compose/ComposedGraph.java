@@ -54,10 +54,11 @@ public final class ComposedGraph {
         }
         for (Mode mode : task.modes) {
             if (mode.layout() instanceof LevelLayout.OfComponents && !restored.contains(mode.index())) {
+                Share share = Census.addingExits(-1, shares.get(mode.index()), task, mode, reachability);
                 copyStates(task, mode, reachability.entered(mode))
                         .ifPresent(entered -> copyStates(task, mode, reachability.moments(mode))
-                                .ifPresent(moments -> states.put(
-                                        mode.index(), new StateCopies(shares.get(mode.index()), moments, entered))));
+                                .ifPresent(
+                                        moments -> states.put(mode.index(), new StateCopies(share, moments, entered))));
             }
         }
     }

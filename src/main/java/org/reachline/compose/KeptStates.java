@@ -7,6 +7,7 @@ import org.reachline.task.Share;
  * All that composition found of one configuration. Each level of the diagrams lists its places twice: for their tokens,
  * and then for their clocks, in the task's longest unit of time.
  *
+ * @param share without the edges of the switches that leave the task
  * @param entered the states by which the configuration is entered
  */
 public record KeptStates(Share share, MarkingDiagram moments, MarkingDiagram entered) {

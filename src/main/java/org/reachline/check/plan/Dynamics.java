@@ -23,8 +23,7 @@ record Dynamics(byte[] bytes, Numbering numbering, List<byte[]> claims) {
         List<Configuration> nets =
                 model.configurations().stream().map(Dynamics::withoutInvariants).toList();
         int[] indexes = IntStream.range(0, model.switches().size())
-                .filter(index -> model.switches().get(index).target() != Switch.OUTSIDE
-                        || model.switches().get(index).urgent())
+                .filter(index -> includes(model.switches().get(index)))
                 .toArray();
         List<Switch> relevant =
                 Arrays.stream(indexes).mapToObj(model.switches()::get).toList();
@@ -37,6 +36,10 @@ record Dynamics(byte[] bytes, Numbering numbering, List<byte[]> claims) {
                 canonical.bytes(),
                 new Numbering(own.configurations(), own.places(), own.transitions(), switches),
                 task.claims().stream().map(canonical::bytesOf).toList());
+    }
+
+    static boolean includes(Switch change) {
+        return change.target() != Switch.OUTSIDE || change.urgent();
     }
 
     static Configuration withoutInvariants(Configuration net) {

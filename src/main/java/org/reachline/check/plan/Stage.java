@@ -64,7 +64,7 @@ record Stage(List<Integer> configurations, byte[] key, Numbering numbering) {
     private static Stage of(Task task, List<Integer> own, List<Integer> upstream) {
         Model model = task.model();
         List<Switch> switches = model.switches().stream()
-                .filter(change -> upstream.contains(change.source()))
+                .filter(change -> upstream.contains(change.source()) && Dynamics.includes(change))
                 .map(change -> within(upstream, change))
                 .toList();
         Model cut = new Model(

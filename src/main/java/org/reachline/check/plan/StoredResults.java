@@ -22,7 +22,7 @@ import org.reachline.task.Outcome;
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] GRAPH = "graph 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] STAGE = "stage 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] STAGE = "stage 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private final WriteBehind store;

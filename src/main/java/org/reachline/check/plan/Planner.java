@@ -47,8 +47,8 @@ public final class Planner implements AutoCloseable {
 
     private static final Duration COMPOSING_FOR_PATHS = Duration.ofSeconds(10);
 
-    /** A quicker task is as soon done again as its graph is read. */
-    private static final long LEAST_KEPT_MILLIS = 50;
+    /** A quicker task is done again in little more time than storing and reading its graph take. */
+    private static final long LEAST_KEPT_MILLIS = 300;
 
     /** A quicker composition finds new paths, from its stored states, before the search for them is even compiled. */
     private static final long LEAST_COMPOSED_MILLIS = 10_000;

@@ -1,6 +1,7 @@
 package org.reachline.explore.coordinator;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.reachline.warning.TimeLockProof;
  * search backwards meanwhile, and the first path counts.
  */
 final class AfterCount implements AutoCloseable {
+    /** Until its code is compiled, the forward search can take longer than a small count, and would only be slowed down. */
+    private static final long LEAST_FORWARD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final Session session;
     private final Task task;
     private final Ledger ledger;
@@ -66,7 +70,9 @@ final class AfterCount implements AutoCloseable {
         this.then = then;
         task = session.space().task();
         sets = new OwnedSets(task.model(), orders -> running.await(answered -> owners.run(orders, answered)));
-        forwardNanos = Math.min(searchNanos, session.environment().limits().forwardPathNanos());
+        forwardNanos = Math.min(
+                Math.max(searchNanos, LEAST_FORWARD_NANOS),
+                session.environment().limits().forwardPathNanos());
     }
 
     void start() {

@@ -1,7 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import static com.google.common.collect.Iterables.getOnlyElement;
-
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,7 +68,7 @@ final class OwnedSets implements ReachableSets {
         }
         List<Move> moves = new ArrayList<>();
         for (State end = start; moves.size() <= Witness.MAX_MOVES; ) {
-            List<State> further = getOnlyElement(ask(new SetOrder.Walk(end))).states();
+            List<State> further = ask(new SetOrder.Walk(end)).getFirst().states();
             if (further.isEmpty()) {
                 break;
             }

@@ -141,7 +141,7 @@ public final class DiagramWriter {
             for (int at = 0; at < cells.size(); at += 2) {
                 int child = (int) cells.getLong(at);
                 int distance = newest + 1 - child;
-                out.write(distance << 1 ^ distance >> Integer.SIZE - 1);
+                out.write((distance << 1) ^ (distance >> (Integer.SIZE - 1)));
                 newest = Math.max(newest, child);
             }
             for (int at = 1; at < cells.size(); at += 2) {

@@ -15,7 +15,7 @@ import org.reachline.task.NoVerdictException;
  * frees what it holds; it never fails. One thread uses it at a time.
  */
 public final class MarkingCollector implements AutoCloseable {
-    private static final Kind[] KINDS = Kind.values();
+    private static final List<Kind> KINDS = List.of(Kind.values());
 
     private final IntFunction<List<PackedField>> fields;
     private final int words;
@@ -41,7 +41,7 @@ public final class MarkingCollector implements AutoCloseable {
         this.fields = fields;
         this.words = words;
         this.memory = memory;
-        rows = new MarkingRows[configurations * KINDS.length];
+        rows = new MarkingRows[configurations * KINDS.size()];
         bytesLeft = mostBytes;
     }
 
@@ -78,7 +78,7 @@ public final class MarkingCollector implements AutoCloseable {
                 MarkingRows own = rows[index];
                 if (own != null) {
                     rows[index] = null;
-                    diagrams.add(own.finish(index / KINDS.length, KINDS[index % KINDS.length]));
+                    diagrams.add(own.finish(index / KINDS.size(), KINDS.get(index % KINDS.size())));
                     bytesLeft -= diagrams.getLast().compressed().length;
                 }
             }
@@ -104,7 +104,7 @@ public final class MarkingCollector implements AutoCloseable {
     }
 
     private MarkingRows rowsOf(int configuration, Kind kind) {
-        int index = configuration * KINDS.length + kind.ordinal();
+        int index = configuration * KINDS.size() + KINDS.indexOf(kind);
         MarkingRows own = rows[index];
         if (own == null) {
             own = new MarkingRows(fields.apply(configuration), words, kind == Kind.ALL, memory);

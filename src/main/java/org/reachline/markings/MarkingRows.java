@@ -177,7 +177,7 @@ final class MarkingRows {
         return new PackedField(low, end - low, new PlaceGroup(places, value -> {
             long[] sums = new long[places.length];
             for (PackedField field : fields) {
-                long[] tokens = field.group().tokens().apply(value >>> field.bit() - low & maskOf(field));
+                long[] tokens = field.group().tokens().apply((value >>> (field.bit() - low)) & maskOf(field));
                 for (int local = 0; local < tokens.length; local++) {
                     sums[Arrays.binarySearch(places, field.group().places()[local])] += tokens[local];
                 }

@@ -4,7 +4,10 @@ import java.util.List;
 
 /** A CTL formula over a model's states, in its fewest operators. Paths may end in any state at rest. */
 public sealed interface StateFormula {
-    StateFormula TRUE = new And(List.of());
+    /** Returns the formula that every state satisfies. */
+    static StateFormula truth() {
+        return new And(List.of());
+    }
 
     static StateFormula not(StateFormula operand) {
         return operand instanceof Not(StateFormula inner) ? inner : new Not(operand);
@@ -19,11 +22,11 @@ public sealed interface StateFormula {
     }
 
     static StateFormula existsFinally(StateFormula operand) {
-        return new ExistsUntil(TRUE, operand);
+        return new ExistsUntil(truth(), operand);
     }
 
     static StateFormula allFinally(StateFormula operand) {
-        return new AllUntil(TRUE, operand);
+        return new AllUntil(truth(), operand);
     }
 
     static StateFormula existsGlobally(StateFormula operand) {

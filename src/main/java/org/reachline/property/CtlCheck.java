@@ -34,7 +34,7 @@ final class CtlCheck {
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
             case StateFormula.ExistsUntil until
-            when trace.isEmpty() && until.through().equals(StateFormula.TRUE) ->
+            when trace.isEmpty() && until.through().equals(StateFormula.truth()) ->
                 !sets.isEmpty(algebra.satisfying(until.goal()));
             default -> trace.endsIn(algebra.satisfying(formula));
         };

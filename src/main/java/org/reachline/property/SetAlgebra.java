@@ -14,7 +14,7 @@ final class SetAlgebra implements AutoCloseable {
     private final ReachableSets sets;
     private final Map<SetOperation, Integer> made = new HashMap<>();
     private final Set<Integer> live = new HashSet<>();
-    private final Map<StateFormula, Integer> satisfying = new IdentityHashMap<>();
+    private final IdentityHashMap<StateFormula, Integer> satisfying = new IdentityHashMap<>();
     private final IntSupplier numbers;
 
     /** {@code numbers} gives positive numbers, each once. */

@@ -69,7 +69,7 @@ final class MarkingLister implements AutoCloseable {
     private void add(Kind kind, int[] markings, int at, long states) {
         Arrays.fill(marking, 0);
         for (int word = 0; word < codec.words(); word++) {
-            marking[word / 2] |= Integer.toUnsignedLong(markings[at + word]) << word % 2 * Integer.SIZE;
+            marking[word / 2] |= Integer.toUnsignedLong(markings[at + word]) << (word % 2 * Integer.SIZE);
         }
         collector.add(codec.configurationOf(markings, at), kind, marking, states);
     }

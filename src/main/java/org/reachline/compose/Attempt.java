@@ -12,9 +12,11 @@ import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.property.ClaimJudge;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
@@ -85,12 +87,15 @@ final class Attempt {
                             .orElseGet(() -> Census.of(symbolic, mode, reachability)))
                     .toList();
             List<Witness> witnesses = new WitnessSearch(symbolic, reachability).find(tuning);
+            List<Verdict> verdicts = task.claims().isEmpty()
+                    ? List.of()
+                    : ClaimJudge.judge(task, new ComposedSets(symbolic, reachability, tuning));
             long explored = layouts.stream()
                     .flatMap(layout -> layout.levels().stream())
                     .mapToLong(Level::exploredStates)
                     .sum();
             return new Composition(
-                    new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0)),
+                    new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0), verdicts, false),
                     List.of(),
                     new ComposedGraph(symbolic, reachability, shares, restoration.restored()));
         }

@@ -29,7 +29,8 @@ final class ConstantTests {
         return new Task(
                 new Model(configurations, model.switches(), model.rules(), model.initial()),
                 task.entries(),
-                task.seeksStandstill());
+                task.seeksStandstill(),
+                task.claims());
     }
 
     /** Returns each configuration's places that a transition touches, or to which a switch may carry other tokens. */

@@ -12,6 +12,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.TimeScale;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
 
@@ -76,8 +77,11 @@ final class Contest {
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
         List<Witness> witnesses =
                 outcome.witnesses().stream().map(scale::stretch).toList();
+        List<Verdict> verdicts = scale.stretch(task.claims(), outcome.verdicts());
         return new Composition(
-                new Outcome(true, outcome.shares(), witnesses, work), List.copyOf(components), won.graph());
+                new Outcome(true, outcome.shares(), witnesses, work, verdicts, outcome.knowsTimeLocks()),
+                List.copyOf(components),
+                won.graph());
     }
 
     private void used(Instance instance, boolean built) {

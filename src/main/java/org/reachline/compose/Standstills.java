@@ -2,7 +2,6 @@ package org.reachline.compose;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.task.Goal;
@@ -63,7 +62,7 @@ final class Standstills {
         boolean anyWithoutPath = false;
         for (Mode mode : task.modes) {
             if (idleWithEdge(mode) != Forest.EMPTY) {
-                Forest.Root sure = forest.hold(closure(
+                Forest.Root sure = forest.hold(task.closure(
                         escaped.get(mode.index()).get(),
                         moments -> task.images.image(moments, mode.dynamics().tick())));
                 sure.set(forest.difference(idleWithEdge(mode), sure.get()));
@@ -148,22 +147,10 @@ final class Standstills {
 
     /** Returns some moments, and all those that wait into them. It may tidy the forest. */
     private int waitingInto(Mode mode, int ends) {
-        return closure(
+        return task.closure(
                 ends,
                 later -> task.images.sources(
                         reachability.moments(mode), mode.dynamics().tick(), later));
-    }
-
-    private int closure(int start, IntUnaryOperator neighbours) {
-        try (Forest.Root found = forest.hold(start);
-                Forest.Root latest = forest.hold(start)) {
-            while (latest.get() != Forest.EMPTY) {
-                latest.set(forest.difference(neighbours.applyAsInt(latest.get()), found.get()));
-                found.add(latest.get());
-                forest.tidy();
-            }
-            return found.get();
-        }
     }
 
     private int withEdge(Mode mode, int moments) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.BackwardSaturation;
@@ -127,6 +128,19 @@ final class SymbolicTask {
     /** Returns those of some moments from which a switch within the task leads to any of the targets. */
     int uncross(Passage passage, int moments, int targets) {
         return images.image(passage.carry().orElseThrow().sources(moments, targets), passage.guard());
+    }
+
+    /** Returns a set with all that its neighbours lead to. It may tidy the forest. */
+    int closure(int start, IntUnaryOperator neighbours) {
+        try (Forest.Root found = forest.hold(start);
+                Forest.Root latest = forest.hold(start)) {
+            while (latest.get() != Forest.EMPTY) {
+                latest.set(forest.difference(neighbours.applyAsInt(latest.get()), found.get()));
+                found.add(latest.get());
+                forest.tidy();
+            }
+            return found.get();
+        }
     }
 
     /** Returns a root for each configuration, or holds none if the function throws. It must not tidy the forest. */

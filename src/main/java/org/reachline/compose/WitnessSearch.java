@@ -69,6 +69,14 @@ final class WitnessSearch {
         }
     }
 
+    /** Makes a search for one target alone, whose goal only names the configuration. */
+    WitnessSearch(SymbolicTask task, Reachability reachability, Target target) {
+        this.task = task;
+        this.meter = task.forest.meter;
+        this.reachability = reachability;
+        addIfReachable(target);
+    }
+
     private void addIfReachable(Target target) {
         int moments = target.select()
                 .applyAsInt(reachability.moments(task.modes.get(target.goal().configuration())));

@@ -1,0 +1,232 @@
+package org.reachline.compose;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntBinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.compose.diagram.Arc;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.LabelledPaths;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.layout.Level;
+import org.reachline.model.Formula;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.property.ReachableSets;
+import org.reachline.property.SetOperation;
+
+/** A task's sets of reachable states as diagrams. They last as long as the task's forest. */
+final class ComposedSets implements ReachableSets {
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final Preimages preimages;
+    private final SetPaths paths;
+    private final Map<Integer, TaskSet> sets = new HashMap<>();
+
+    ComposedSets(SymbolicTask task, Reachability reachability, Tuning tuning) {
+        this.task = task;
+        forest = task.forest;
+        preimages = new Preimages(task, reachability);
+        paths = new SetPaths(task, reachability, preimages, tuning);
+        sets.put(ALL, preimages.states);
+    }
+
+    @Override
+    public void compute(int set, SetOperation operation) {
+        sets.put(
+                set,
+                switch (operation) {
+                    case SetOperation.Marking(List<Formula> formulas) ->
+                        new TaskSet(
+                                task, mode -> satisfying(mode, preimages.states.in(mode), formulas.get(mode.index())));
+                    case SetOperation.Fires(List<List<Integer>> transitions) ->
+                        preimages.statesWaitingInto(mode -> firing(mode, transitions.get(mode.index())));
+                    case SetOperation.AtRest() -> preimages.statesWaitingInto(this::resting);
+                    case SetOperation.Intersection(int left, int right) -> combine(left, right, forest::intersection);
+                    case SetOperation.Union(int left, int right) -> combine(left, right, forest::union);
+                    case SetOperation.Difference(int left, int right) -> combine(left, right, forest::difference);
+                    case SetOperation.Predecessors(int targets) -> preimages.predecessors(get(targets));
+                    case SetOperation.ProgressPredecessors(int targets) -> progressingInto(get(targets));
+                    case SetOperation.TimeLocked(int among) ->
+                        new TaskSet(task, mode -> timeLocked(mode, get(among).in(mode)));
+                    case SetOperation.SomePath(int through, int goal) ->
+                        through == ALL ? preimages.somePath(get(goal)) : preimages.somePath(get(through), get(goal));
+                    case SetOperation.EveryPath(int through, int goal) -> preimages.everyPath(get(through), get(goal));
+                });
+        forest.tidy();
+    }
+
+    @Override
+    public void release(int set) {
+        requireNonNull(sets.remove(set)).close();
+    }
+
+    @Override
+    public BigInteger count(int set) {
+        return task.modes.stream()
+                .map(mode -> task.counter.size(get(set).in(mode)))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    @Override
+    public boolean isEmpty(int set) {
+        return get(set).isEmpty();
+    }
+
+    @Override
+    public BitSet members(int set, List<State> states) {
+        BitSet members = new BitSet();
+        for (int index = 0; index < states.size(); index++) {
+            forest.meter.spend(1 + states.get(index).marking().length);
+            members.set(index, get(set).contains(states.get(index)));
+        }
+        return members;
+    }
+
+    @Override
+    public Optional<List<Move>> path(State start, int through, int goal) {
+        return paths.find(start, get(through), get(goal));
+    }
+
+    @Override
+    public Stays stays(int set) {
+        return new TimeLayers(get(set));
+    }
+
+    /** One filter for a whole formula would have a relation for each mix of its comparisons' values. */
+    private int satisfying(Mode mode, int states, Formula formula) {
+        return switch (formula) {
+            case Formula.Not not -> forest.difference(states, satisfying(mode, states, not.operand()));
+            case Formula.And and -> {
+                int left = states;
+                for (Formula operand : and.operands()) {
+                    left = satisfying(mode, left, operand);
+                }
+                yield left;
+            }
+            case Formula.Or or ->
+                or.operands().stream()
+                        .mapToInt(operand -> satisfying(mode, states, operand))
+                        .reduce(Forest.EMPTY, forest::union);
+            case Formula.Comparison comparison ->
+                task.images.image(states, mode.filters().of(comparison));
+        };
+    }
+
+    private int firing(Mode mode, List<Integer> transitions) {
+        try (Relations scratch = new Relations(forest)) {
+            Relation steps = LabelledPaths.of(mode.dynamics().step(), transitions, scratch);
+            return task.images.image(preimages.moments.in(mode), scratch.test(steps, (_, value) -> value));
+        }
+    }
+
+    /** Returns the last moments of the states at rest. Without clocks, a moment is settled even if a step is due. */
+    private int resting(Mode mode) {
+        int settled = task.settled(mode, preimages.moments.in(mode));
+        return forest.difference(
+                settled, task.images.sources(settled, mode.dynamics().dueStep(), preimages.moments.in(mode)));
+    }
+
+    private int timeLocked(Mode mode, int among) {
+        if (!mode.dynamics().timed() || among == Forest.EMPTY) {
+            return Forest.EMPTY;
+        }
+        int moments = preimages.moments.in(mode);
+        int held = forest.difference(
+                task.images.image(moments, mode.patient()), preimages.unitBefore(mode, moments, moments));
+        int frozen = forest.difference(held, withClocksStopped(mode, held));
+        return forest.difference(among, mode.backward().close(moments, forest.difference(moments, frozen)));
+    }
+
+    private int withClocksStopped(Mode mode, int moments) {
+        long[] stops = mode.configuration().clockStops();
+        try (Relations scratch = new Relations(forest)) {
+            Relation stopped = Relation.IDENTITY;
+            for (Level level : mode.layout().levels().reversed()) {
+                Relation below = stopped;
+                stopped = scratch.of(value ->
+                        anyClockRuns(level.state(value), level.places(), stops) ? Arc.END : Arc.to(value, below));
+            }
+            return task.images.image(moments, stopped);
+        }
+    }
+
+    private static boolean anyClockRuns(State local, List<Integer> places, long[] stops) {
+        return IntStream.range(0, places.size())
+                .anyMatch(place -> local.marking()[place] > 0 && local.clocks()[place] < stops[places.get(place)]);
+    }
+
+    private TaskSet progressingInto(TaskSet targets) {
+        TaskSet moments = preimages.moments;
+        return preimages.statesWaitingInto(mode -> forest.union(
+                preimages.steppingInto(mode, moments.in(mode), targets),
+                preimages.unitBefore(
+                        mode, moments.in(mode), preimages.switchingInto(mode, moments.in(mode), targets))));
+    }
+
+    private TaskSet combine(int left, int right, IntBinaryOperator operator) {
+        return new TaskSet(
+                task, mode -> operator.applyAsInt(get(left).in(mode), get(right).in(mode)));
+    }
+
+    private TaskSet get(int set) {
+        return requireNonNull(sets.get(set));
+    }
+
+    /** The layer at index k holds the moments from which more than k units can pass before a set is left. */
+    private final class TimeLayers implements Stays {
+        private final TaskSet states;
+        private final List<TaskSet> layers = new ArrayList<>();
+
+        TimeLayers(TaskSet states) {
+            this.states = states;
+            try (TaskSet inside = preimages.waitingFrom(states)) {
+                for (TaskSet last = inside; !last.isEmpty(); last = layers.getLast()) {
+                    TaskSet shorter = last;
+                    layers.add(
+                            new TaskSet(task, mode -> preimages.unitBefore(mode, shorter.in(mode), shorter.in(mode))));
+                    preimages.closeUnderActions(layers.getLast(), shorter, states);
+                }
+            }
+        }
+
+        @Override
+        public long longest(int subset) {
+            return layersWith(layer -> layer.meets(get(subset)));
+        }
+
+        @Override
+        public void computeLasting(int lasting, long time) {
+            TaskSet layer = layers.get((int) Math.min(time, layers.size()) - 1);
+            sets.put(lasting, new TaskSet(task, mode -> forest.intersection(states.in(mode), layer.in(mode))));
+        }
+
+        @Override
+        public long[] from(List<State> asked) {
+            return asked.stream()
+                    .mapToLong(state -> states.contains(state) ? layersWith(layer -> layer.contains(state)) : 0)
+                    .toArray();
+        }
+
+        @Override
+        public void close() {
+            layers.forEach(TaskSet::close);
+        }
+
+        /** Each layer lies within those before it, so those that pass the test come first. */
+        private int layersWith(Predicate<TaskSet> test) {
+            return -1 - Collections.binarySearch(Lists.transform(layers, layer -> test.test(layer) ? -1 : 1), 0);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package org.reachline.compose;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.task.Goal;
+import org.reachline.task.Witness;
+
+/**
+ * Finds paths into sets of states. Rings of predecessors around the goal give the fewest moves, but far from the goal
+ * they can grow much larger than the set of all states. So for a path from the initial state they get only so much work,
+ * and then the {@link WitnessSearch} takes over.
+ */
+final class SetPaths {
+    private static final int RING_WORK_FACTOR = 50;
+
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final Reachability reachability;
+    private final Preimages preimages;
+    private final Tuning tuning;
+    private final Interpreter interpreter;
+
+    SetPaths(SymbolicTask task, Reachability reachability, Preimages preimages, Tuning tuning) {
+        this.task = task;
+        this.reachability = reachability;
+        this.preimages = preimages;
+        this.tuning = tuning;
+        forest = task.forest;
+        interpreter = new Interpreter(task.model);
+    }
+
+    Optional<List<Move>> find(State start, TaskSet through, TaskSet goal) {
+        boolean guided =
+                through == preimages.states && start.equals(State.declared(task.model, task.entries.getFirst()));
+        List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
+        try {
+            forest.tryWithin(
+                    guided ? RING_WORK_FACTOR * tuning.nearWitnessWork() : Long.MAX_VALUE,
+                    () -> widen(rings, start, through));
+            if (rings.getLast().contains(start)) {
+                return Optional.of(descend(start, rings.reversed().subList(1, rings.size())));
+            }
+            return guided ? guidedInto(start, goal) : Optional.empty();
+        } finally {
+            rings.forEach(TaskSet::close);
+        }
+    }
+
+    private void widen(List<TaskSet> rings, State start, TaskSet through) {
+        while (!rings.getLast().contains(start) && rings.size() <= Witness.MAX_MOVES) {
+            TaskSet last = rings.getLast();
+            try (TaskSet before = preimages.predecessors(last)) {
+                rings.add(new TaskSet(
+                        task,
+                        mode -> forest.union(last.in(mode), forest.intersection(through.in(mode), before.in(mode)))));
+            }
+        }
+    }
+
+    /** That search may end in any state that waits into its target, so it is sent to the moments before the last action. */
+    private Optional<List<Move>> guidedInto(State start, TaskSet goal) {
+        try (TaskSet before =
+                preimages.waitingInto(mode -> preimages.actingInto(mode, preimages.moments.in(mode), goal))) {
+            Mode end = task.modes.stream()
+                    .filter(mode -> before.in(mode) != Forest.EMPTY)
+                    .min(Comparator.comparing(mode -> mode.index() != start.configuration()))
+                    .orElseThrow();
+            Target target = new Target(
+                    new Goal(Goal.Kind.INVARIANT, end.index(), 0),
+                    moments -> forest.intersection(moments, before.in(end)));
+            Witness witness =
+                    new WitnessSearch(task, reachability, target).find(tuning).getFirst();
+            List<Move> moves = new ArrayList<>(witness.moves());
+            moves.addAll(descend(interpreter.replay(start, moves).end(), List.of(goal)));
+            return Optional.of(moves);
+        }
+    }
+
+    /** Takes one edge into each of some sets. */
+    private List<Move> descend(State start, List<TaskSet> sets) {
+        List<Move> moves = new ArrayList<>();
+        State state = start;
+        for (TaskSet set : sets) {
+            Edge next = interpreter.edges(state).stream()
+                    .filter(edge -> set.contains(edge.target()))
+                    .findFirst()
+                    .orElseThrow();
+            moves.add(next.move());
+            state = next.target();
+        }
+        return moves;
+    }
+}

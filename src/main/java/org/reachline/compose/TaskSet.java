@@ -1,0 +1,59 @@
+package org.reachline.compose;
+
+import com.google.common.primitives.Ints;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.model.State;
+
+/** A set of moments in every configuration of a task. It stays valid until it is closed, however the forest is tidied. */
+final class TaskSet implements AutoCloseable {
+    private final SymbolicTask task;
+    private final List<Forest.Root> roots;
+
+    /** {@code part} must not tidy the forest. */
+    TaskSet(SymbolicTask task, ToIntFunction<Mode> part) {
+        this.task = task;
+        roots = task.holdEach(part);
+    }
+
+    int in(Mode mode) {
+        return root(mode).get();
+    }
+
+    int in(int configuration) {
+        return roots.get(configuration).get();
+    }
+
+    Forest.Root root(Mode mode) {
+        return roots.get(mode.index());
+    }
+
+    /** Returns whether it grew. */
+    boolean add(Mode mode, int moments) {
+        int before = in(mode);
+        root(mode).add(moments);
+        return in(mode) != before;
+    }
+
+    boolean isEmpty() {
+        return roots.stream().allMatch(root -> root.get() == Forest.EMPTY);
+    }
+
+    boolean meets(TaskSet other) {
+        return task.modes.stream().anyMatch(mode -> task.forest.intersection(in(mode), other.in(mode)) != Forest.EMPTY);
+    }
+
+    boolean contains(State state) {
+        Mode mode = task.modes.get(state.configuration());
+        int[] vector = mode.layout().levels().stream()
+                .mapToInt(level -> level.value(state.select(Ints.toArray(level.places()))))
+                .toArray();
+        return task.forest.contains(in(mode), vector);
+    }
+
+    @Override
+    public void close() {
+        roots.forEach(Forest.Root::close);
+    }
+}

@@ -1,0 +1,76 @@
+package org.reachline.compose;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.model.Model;
+import org.reachline.property.PlainVerdicts;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.task.TimeScale;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomClaims;
+
+/** Set {@code -Dreachline.seeds=10000} for a long run. */
+class ComposedSetsTest {
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 60);
+
+    private final MemoryPool memory = new MemoryPool(1 << 30);
+    private final Compositions compositions = new Compositions(memory);
+
+    @Test
+    void judgesRandomClaimsAsTheDefinitionsDo() {
+        long judged = LongStream.range(0, SEEDS)
+                .parallel()
+                .filter(seed -> isJudgedRight(RandomClaims.task(seed)))
+                .count();
+
+        assertThat(judged).isGreaterThan(SEEDS * 2L / 3);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void givesTimesInTheModelsOwnUnit() {
+        Model model = Models.parse("""
+                module Oven {
+                  place cold = 1, hot, done
+                  transition heat : cold[30, inf] -> hot  transition bake : hot[50, inf] -> done
+                  transition empty : done[10, inf] -> cold
+                }
+                configuration Day { instance oven : Oven }  configuration Night extends Day {}
+                initial Day  switch dusk : Day -> Night
+                """);
+
+        assertThat(TimeScale.of(model).unit()).isEqualTo(10);
+        assertThat(LongStream.range(0, 10)).allMatch(seed -> isJudgedRight(RandomClaims.task(model, seed)));
+    }
+
+    @Test
+    void judgesRandomNetsOfProcesses() {
+        long judged = LongStream.range(0, SEEDS / 2)
+                .parallel()
+                .filter(seed -> {
+                    Model net = Models.parse(ProcessNets.random(new SplittableRandom(seed)));
+                    return PlainExplorer.tryExplore(Task.of(net), 500).isPresent()
+                            && isJudgedRight(RandomClaims.task(net, seed));
+                })
+                .count();
+
+        assertThat(judged).isGreaterThan(SEEDS / 8);
+    }
+
+    /** Returns false if composition declines the model. */
+    private boolean isJudgedRight(Task task) {
+        try {
+            compositions.of(task).values().forEach(outcome -> PlainVerdicts.assertRight(task, outcome.verdicts()));
+            return true;
+        } catch (NoVerdictException declined) {
+            assertThat(declined).hasMessageContaining("anytime transition with a finite interval");
+            return false;
+        }
+    }
+}

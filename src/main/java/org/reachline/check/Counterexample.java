@@ -12,6 +12,7 @@ import org.reachline.language.text.Allowance;
  *
  * @param invariant the violated invariant, for that kind only
  * @param property the property that fails, for that kind only
+ * @param loop the index of the entry from which the rest of the trace repeats for ever, if it does
  * @param traceLeftOut says why the trace is empty although the fault is reachable; null if the trace is whole
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -21,7 +22,18 @@ public record Counterexample(
         @Nullable String property,
         String configuration,
         List<Entry> trace,
+        @Nullable Integer loop,
         @JsonProperty("trace_left_out") @Nullable String traceLeftOut) {
+    public Counterexample(
+            Kind kind,
+            @Nullable String invariant,
+            @Nullable String property,
+            String configuration,
+            List<Entry> trace,
+            @Nullable String traceLeftOut) {
+        this(kind, invariant, property, configuration, trace, null, traceLeftOut);
+    }
+
     /** What is wrong with the last state. */
     public enum Kind {
         @JsonProperty("deadlock")
@@ -47,6 +59,13 @@ public record Counterexample(
     /** Whether steps alone never let time pass again after the last state. */
     public boolean endsInTimeLock() {
         return kind == Kind.PROPERTY && Allowance.NO_TIME_LOCK.word().equals(property);
+    }
+
+    /** Whether it is about one of the model's own properties, which fail in the whole graph and not in a configuration. */
+    public boolean concernsOwnProperty() {
+        return kind == Kind.PROPERTY
+                && property != null
+                && Allowance.named(property).isEmpty();
     }
 
     /** Orders the shortest first, and those whose traces are left out last. */

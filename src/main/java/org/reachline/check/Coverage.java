@@ -27,6 +27,10 @@ final class Coverage {
 
     boolean rulesOut(Finding absent) {
         String where = absent.configuration();
+        if (absent.kind() == Counterexample.Kind.PROPERTY
+                && Allowance.named(absent.rule()).isEmpty()) {
+            return properties.containsKey(absent.rule());
+        }
         if (where == null) {
             return entersAllOfOld && properties.containsKey(absent.rule()) && !isWaivedAnywhere(absent.rule());
         }

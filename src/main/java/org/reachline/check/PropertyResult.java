@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -11,7 +12,8 @@ import org.reachline.model.Location;
  * The verdict on one property of the whole model, or on a kind of warning that the model denies. One that fails tells
  * of its first failure itself.
  *
- * @param counterexample null if the property holds, or if the failure has no path
+ * @param value the longest time of a {@code leads to}, a bound, or the states that a query has counted
+ * @param counterexample null if the failure has no path, or if the property holds and is no query
  * @param configuration where the property fails, if it does
  * @param subject the input or transition of a denied warning
  * @param location the declaration at fault
@@ -21,6 +23,7 @@ import org.reachline.model.Location;
 public record PropertyResult(
         String name,
         boolean holds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger value,
         @Nullable Counterexample counterexample,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String configuration,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String subject,
@@ -33,13 +36,13 @@ public record PropertyResult(
 
     public static PropertyResult failure(
             String name, @Nullable Counterexample path, String configuration, Location location, String message) {
-        return new PropertyResult(name, false, path, configuration, null, location, message, List.of());
+        return new PropertyResult(name, false, null, path, configuration, null, location, message, List.of());
     }
 
     /** Returns the verdict on a property that has these failures and no others. */
     public static PropertyResult of(String name, List<PropertyResult> failures) {
         return failures.isEmpty()
-                ? new PropertyResult(name, true, null, null, null, null, null, List.of())
+                ? new PropertyResult(name, true, null, null, null, null, null, null, List.of())
                 : failures.getFirst().withFurther(List.copyOf(failures.subList(1, failures.size())));
     }
 
@@ -49,6 +52,7 @@ public record PropertyResult(
     }
 
     private PropertyResult withFurther(List<PropertyResult> others) {
-        return new PropertyResult(name, holds, counterexample, configuration, subject, location, message, others);
+        return new PropertyResult(
+                name, holds, value, counterexample, configuration, subject, location, message, others);
     }
 }

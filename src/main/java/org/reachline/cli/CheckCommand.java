@@ -43,7 +43,11 @@ final class CheckCommand implements Callable<Integer> {
         checkArgument(old != null || !reporting.newOnly(), "--new-only needs --against");
         try (Checks checks = venue.open(options, old)) {
             return reporting.report(
-                    spec.commandLine(), () -> models.stream().map(checks::start).toList());
+                    spec.commandLine(),
+                    () -> models.stream()
+                            .map(model ->
+                                    checks.start(model.toString(), () -> revisions.complete(checks.collect(model))))
+                            .toList());
         }
     }
 }

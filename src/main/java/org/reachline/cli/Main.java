@@ -22,7 +22,8 @@ import picocli.CommandLine.ScopeType;
 /** The entry point. Whatever goes wrong ends with exit code 2 or 3, since 1 is a verdict. */
 @Command(
         name = "reachline",
-        description = "Checks reconfigurable timed net condition/event systems for deadlocks and violated invariants.",
+        description =
+                "Checks reconfigurable timed net condition/event systems for deadlocks, violated invariants and failed properties.",
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
@@ -34,6 +35,7 @@ public final class Main {
             ResultCommand.class,
             StatusCommand.class,
             CancelCommand.class,
+            QueryCommand.class,
             ReplayCommand.class,
             ExportCommand.class,
             ClusterCommand.class,

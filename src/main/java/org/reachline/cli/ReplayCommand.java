@@ -7,9 +7,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.FormulaFile;
 import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.Sources;
 import org.reachline.model.Model;
 import org.reachline.report.Endings;
 import org.reachline.report.Json;
@@ -18,6 +22,7 @@ import org.reachline.report.Playback;
 import org.reachline.report.Printable;
 import org.reachline.report.Step;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -38,21 +43,33 @@ final class ReplayCommand implements Callable<Integer> {
     @Parameters(index = "1", paramLabel = "TRACE", description = "A counterexample, as --traces writes it.")
     private Path traceFile;
 
+    @Mixin
+    private FormulaFile formulas;
+
+    /** The field by which the answer to a query differs from other traces. */
+    record Asked(@Nullable String formula) {}
+
+    private record TraceFile(Counterexample claim, @Nullable String query) {}
+
     @Override
     public Integer call() throws IOException {
-        Model model = ModelReader.read(modelFile);
-        Counterexample claim = readTrace();
-        Playback.End end = new Playback(model).play(claim, step -> show(model, step));
+        Sources sources = formulas.addTo(Sources.collect(modelFile));
+        TraceFile file = readTrace();
+        ParsedModel parsed = ModelReader.parse(file.query() == null ? sources : sources.withQuery(file.query()));
+        Model model = parsed.model();
+        Counterexample claim = file.claim();
+        Playback.End end = new Playback(model, parsed.properties()).play(claim, step -> show(model, step));
         if (end.fault() != null) {
             print("The trace does not hold: " + end.fault());
             return ExitCode.FOUND;
         }
-        print("The trace holds. " + Endings.title(claim) + ":");
+        print("The trace holds. "
+                + (file.query() == null ? Endings.title(claim) : "Its last state satisfies the formula") + ":");
         Endings.explain(model, claim, end.state()).forEach(reason -> print("  " + reason));
         return ExitCode.CLEAN;
     }
 
-    private Counterexample readTrace() throws IOException {
+    private TraceFile readTrace() throws IOException {
         checkArgument(!Files.isDirectory(traceFile), "%s is a folder, not a trace", traceFile);
         try (InputStream content = Files.newInputStream(traceFile)) {
             byte[] json = content.readNBytes(LIMIT_MEBIBYTES << 20);
@@ -64,7 +81,7 @@ final class ReplayCommand implements Callable<Integer> {
                             && claim.trace() != null
                             && !claim.trace().contains(null),
                     "it needs a kind, a configuration and a list of entries named trace");
-            return claim;
+            return new TraceFile(claim, Json.read(json, Asked.class).formula());
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(traceFile + " is not a trace file: " + e.getMessage(), e);
         }

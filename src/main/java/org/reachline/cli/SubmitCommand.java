@@ -61,9 +61,10 @@ final class SubmitCommand implements Callable<Integer> {
         }
     }
 
-    private static CompletableFuture<Result> submit(Submitter submitter, Path model) {
+    private CompletableFuture<Result> submit(Submitter submitter, Path file) {
+        String model = file.toString();
         return submitter
-                .submit(model)
+                .submit(model, () -> revisions.complete(Sources.collectUpToFault(file)))
                 .thenApplyAsync(submitted -> receipt(model, submitted), submitter.afterwards())
                 .exceptionally(failure -> Failures.asResult(model, "", failure));
     }
@@ -83,10 +84,10 @@ final class SubmitCommand implements Callable<Integer> {
     }
 
     /** Nobody waits for the result, so a mistake is also told now. */
-    private static Result receipt(Path model, Submitter.Submitted submitted) {
+    private static Result receipt(String model, Submitter.Submitted submitted) {
         try {
             var _ = ModelReader.parse(submitted.sources().unpack());
-            return new Result.Pending(model.toString(), submitted.job(), Status.QUEUED, Progress.NONE);
+            return new Result.Pending(model, submitted.job(), Status.QUEUED, Progress.NONE);
         } catch (ModelException mistake) {
             return Failures.asResult(model, submitted.job(), mistake);
         }

@@ -3,6 +3,7 @@ package org.reachline.interpreter;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -156,6 +157,26 @@ public final class Interpreter {
                         ? Optional.of(reconfigure(state, delay, index))
                         : Optional.empty();
         };
+    }
+
+    /** Like {@link #follow}, but a switch may be taken at any moment of the wait, not only the first that gives its target. */
+    public Optional<State> followAtAnyMoment(State state, Move move) {
+        return move instanceof Move.Reconfigure(long delay, int index)
+                        && delay <= lastMoment(state)
+                        && index >= 0
+                        && index < model.switches().size()
+                        && isOpen(state, index)
+                ? follow(state, move.withDelay(Math.min(delay, timeToSettle(state, index))))
+                : follow(state, move);
+    }
+
+    /** Whether an edge from a state fires one of some transitions. */
+    public boolean canFire(State state, List<Integer> transitions) {
+        return anyEdge(
+                state,
+                Waits.among(bounds(state)),
+                edge -> edge.move() instanceof Move.Fire fire
+                        && !Collections.disjoint(fire.transitions(), transitions));
     }
 
     /** Follows moves from a state until they end or one is no edge. */

@@ -8,18 +8,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
+import org.reachline.language.pnml.FormulaReader;
 import org.reachline.language.pnml.PnmlReader;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.FileParser;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.text.Definitions;
 import org.reachline.language.text.ModelBuilder;
+import org.reachline.language.text.PropertyResolver;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
 
 /**
  * Reads {@code .tnces} and PNML models, plain or gzipped. Whatever the bytes, the result is a model that obeys every
@@ -48,7 +53,29 @@ public final class ModelReader {
         if (main.length(1) == 0) {
             throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
         }
-        return main.isXml() ? new ParsedModel(readPnml(main)) : readText(sources, spellings, main);
+        Questions questions = Objects.requireNonNullElse(sources.questions(), new Questions(null, null));
+        String query = questions.query();
+        String formulas = questions.formulas();
+        if (!main.isXml()) {
+            if (formulas != null) {
+                throw new ModelException(
+                        main.name(), "a formula file needs a PNML net; give this model its own properties");
+            }
+            return readText(sources, spellings, main, query);
+        }
+        Model net = readPnml(main);
+        if (query != null) {
+            return new ParsedModel(net, List.of(new PropertyResolver(net).query(query)));
+        }
+        return new ParsedModel(
+                net,
+                formulas == null
+                        ? List.of()
+                        : readFormulas(
+                                find(sources, spellings, formulas)
+                                        .orElseThrow(() -> new ModelException(
+                                                formulas, "the formula file is not among the model's files")),
+                                net));
     }
 
     /** Whether the files parse and declare something, but no configuration: they are there to be imported. */
@@ -82,16 +109,30 @@ public final class ModelReader {
     }
 
     private static Model readPnml(SourceFile file) {
-        // Unpacking twice costs little, and refuses a bomb before any of it is parsed.
-        Limit.XML_BYTES.check(file.length(Limit.XML_BYTES.maximum() + 1), file.name());
-        return file.read(content -> PnmlReader.read(file.name(), content));
+        return readXml(file, content -> PnmlReader.read(file.name(), content));
     }
 
-    private static ParsedModel readText(Sources sources, Map<String, String> spellings, SourceFile main) {
+    private static List<Property> readFormulas(SourceFile file, Model net) {
+        return readXml(file, content -> FormulaReader.read(file.name(), content, net));
+    }
+
+    private static <T> T readXml(SourceFile file, SourceFile.ContentReader<T> reader) {
+        // Unpacking twice costs little, and refuses a bomb before any of it is parsed.
+        Limit.XML_BYTES.check(file.length(Limit.XML_BYTES.maximum() + 1), file.name());
+        return file.read(reader);
+    }
+
+    private static ParsedModel readText(
+            Sources sources, Map<String, String> spellings, SourceFile main, @Nullable String query) {
         ModelBuilder builder = new ModelBuilder();
         new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, builder::add);
         Model model = builder.build(main.name());
-        return new ParsedModel(model, builder.openInputs(), builder.droppedInvariants(), builder.findingRules());
+        return new ParsedModel(
+                model,
+                builder.openInputs(),
+                builder.droppedInvariants(),
+                builder.findingRules(),
+                builder.properties(model, query));
     }
 
     /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */

@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,24 @@ public record Sources(
         String main,
         Map<String, byte[]> files,
         Map<String, String> links,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sources against) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sources against,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Questions questions) {
     public Sources(
-            String main, Map<String, byte[]> files, @Nullable Map<String, String> links, @Nullable Sources against) {
+            String main,
+            Map<String, byte[]> files,
+            @Nullable Map<String, String> links,
+            @Nullable Sources against,
+            @Nullable Questions questions) {
         checkArgument(against == null || against.against == null, "the old model cannot have an old model of its own");
         this.main = requireNonNull(main, "main");
         this.files = ImmutableSortedMap.copyOf(files);
         this.links = ImmutableSortedMap.copyOf(links == null ? Map.<String, String>of() : links);
         this.against = against;
+        this.questions = questions;
+    }
+
+    public Sources(String main, Map<String, byte[]> files, Map<String, String> links, @Nullable Sources against) {
+        this(main, files, links, against, null);
     }
 
     public Sources(String main, Map<String, byte[]> files, Map<String, String> links) {
@@ -44,7 +55,19 @@ public record Sources(
     }
 
     public Sources withAgainst(@Nullable Sources old) {
-        return new Sources(main, files, links, old);
+        return new Sources(main, files, links, old, questions);
+    }
+
+    /** Returns the same model with a formula file, which is the main file of other sources. */
+    public Sources withFormulas(Sources formulas) {
+        Map<String, byte[]> all = new HashMap<>(files);
+        all.putAll(formulas.files);
+        return new Sources(main, all, links, against, new Questions(formulas.main, null));
+    }
+
+    /** Returns the same model with a query, and compared with no other. */
+    public Sources withQuery(String formula) {
+        return new Sources(main, files, links, null, new Questions(null, formula));
     }
 
     /**
@@ -66,12 +89,13 @@ public record Sources(
                 && main.equals(that.main)
                 && links.equals(that.links)
                 && Objects.equals(against, that.against)
+                && Objects.equals(questions, that.questions)
                 && contents().equals(that.contents());
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(main, links, against, contents());
+        return Objects.hash(main, links, against, questions, contents());
     }
 
     private Map<String, ByteBuffer> contents() {

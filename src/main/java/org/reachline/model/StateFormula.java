@@ -1,6 +1,8 @@
 package org.reachline.model;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A CTL formula over a model's states, in its fewest operators. Paths may end in any state at rest. */
 public sealed interface StateFormula {
@@ -10,11 +12,38 @@ public sealed interface StateFormula {
     }
 
     static StateFormula not(StateFormula operand) {
-        return operand instanceof Not(StateFormula inner) ? inner : new Not(operand);
+        return switch (operand) {
+            case Not(StateFormula inner) -> inner;
+            case Marking(List<Formula> formulas) ->
+                new Marking(formulas.stream()
+                        .map(formula ->
+                                formula instanceof Formula.Not(Formula inner) ? inner : new Formula.Not(formula))
+                        .toList());
+            default -> new Not(operand);
+        };
+    }
+
+    /** Joins the operands that speak only of the marking, since they need but one set between them. */
+    static StateFormula and(List<StateFormula> operands) {
+        List<Marking> markings = operands.stream()
+                .filter(Marking.class::isInstance)
+                .map(Marking.class::cast)
+                .toList();
+        List<StateFormula> parts = new ArrayList<>(operands);
+        if (markings.size() > 1) {
+            parts.removeIf(Marking.class::isInstance);
+            parts.addFirst(new Marking(IntStream.range(
+                            0, markings.getFirst().formulas().size())
+                    .<Formula>mapToObj(configuration -> new Formula.And(markings.stream()
+                            .map(marking -> marking.formulas().get(configuration))
+                            .toList()))
+                    .toList()));
+        }
+        return parts.size() == 1 ? parts.getFirst() : new And(List.copyOf(parts));
     }
 
     static StateFormula or(List<StateFormula> operands) {
-        return not(new And(operands.stream().map(StateFormula::not).toList()));
+        return not(and(operands.stream().map(StateFormula::not).toList()));
     }
 
     static StateFormula allNext(StateFormula operand) {

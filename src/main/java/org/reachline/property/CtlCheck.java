@@ -78,7 +78,7 @@ final class CtlCheck {
     }
 
     /** Whether a path may be a part of the reason why a formula has this value. */
-    private static boolean hasPath(StateFormula formula, boolean value) {
+    static boolean hasPath(StateFormula formula, boolean value) {
         return switch (formula) {
             case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> false;
             case StateFormula.Not not -> hasPath(not.operand(), !value);

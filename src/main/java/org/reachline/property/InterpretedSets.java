@@ -53,6 +53,10 @@ public final class InterpretedSets implements ReachableSets {
         sets.put(ALL, where(_ -> true));
     }
 
+    boolean lists(State state) {
+        return numbers.containsKey(state);
+    }
+
     private int number(State state) {
         return numbers.computeIfAbsent(state, _ -> {
             states.add(state);

@@ -37,20 +37,21 @@ final class CounterexampleText {
     }
 
     static String heading(Counterexample counterexample) {
+        return heading(Endings.title(counterexample), counterexample);
+    }
+
+    static String heading(String title, Counterexample counterexample) {
         if (counterexample.traceLeftOut() != null) {
-            return Endings.title(counterexample);
+            return title;
         }
         long time = counterexample.trace().stream()
                 .mapToLong(Counterexample.Entry::delay)
                 .sum();
         return "%s, after %s, at time %s"
-                .formatted(
-                        Endings.title(counterexample),
-                        Words.count(counterexample.trace().size(), "step"),
-                        Words.number(time));
+                .formatted(title, Words.count(counterexample.trace().size(), "step"), Words.number(time));
     }
 
-    private static List<String> lines(Supplier<Playback> playback, Counterexample counterexample) {
+    static List<String> lines(Supplier<Playback> playback, Counterexample counterexample) {
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
         }

@@ -1,5 +1,6 @@
 package org.reachline.report;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -24,7 +25,9 @@ public final class Endings {
             case DEADLOCK -> "Deadlock in " + counterexample.configuration();
             case INVARIANT ->
                 "Invariant " + counterexample.invariant() + " violated in " + counterexample.configuration();
-            case PROPERTY -> "Property " + counterexample.property() + " fails in " + counterexample.configuration();
+            case PROPERTY ->
+                "Property " + counterexample.property() + " fails"
+                        + (counterexample.concernsOwnProperty() ? "" : " in " + counterexample.configuration());
         };
     }
 
@@ -32,6 +35,9 @@ public final class Endings {
     public static List<String> explain(Model model, Counterexample counterexample, State end) {
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
+        }
+        if (counterexample.concernsOwnProperty()) {
+            return whereItEnds(model, counterexample, end);
         }
         if (counterexample.endsInStandstill()) {
             return waits(model, end);
@@ -59,6 +65,21 @@ public final class Endings {
                         .toList();
             }
         };
+    }
+
+    private static List<String> whereItEnds(Model model, Counterexample counterexample, State end) {
+        List<String> lines = new ArrayList<>();
+        lines.add(counterexample.configuration() + ": " + String.join(" ", Markings.describe(model, end)));
+        Interpreter interpreter = new Interpreter(model);
+        if (counterexample.loop() != null) {
+            lines.add("the steps from " + Words.number(counterexample.loop() + 1L) + " on repeat for ever");
+        } else if (interpreter.longestWait(end) == Long.MAX_VALUE) {
+            lines.add("nothing falls due any more");
+        }
+        if (interpreter.isDeadlock(end)) {
+            lines.addAll(waits(model, end));
+        }
+        return lines;
     }
 
     private static List<String> waits(Model model, State end) {

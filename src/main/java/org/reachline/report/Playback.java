@@ -1,8 +1,10 @@
 package org.reachline.report;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +16,20 @@ import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.Property;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.property.TraceCheck;
+import org.reachline.task.Verdict;
 
 /** Fires counterexamples by their names with the plain interpreter. One thread uses it at a time. */
 public final class Playback {
+    /** The work for listing states, where a property speaks of all paths from one. It takes some seconds. */
+    private static final long LISTING_WORK = 400_000_000;
+
     private final Model model;
+    private final @Nullable List<Property> properties;
     private final Interpreter interpreter;
     private final Map<String, Integer> switchIndexes;
     private final Map<Integer, Map<String, Integer>> transitionIndexes = new HashMap<>();
@@ -32,7 +41,13 @@ public final class Playback {
      */
     public record End(State state, @Nullable String fault) {}
 
+    /** Makes one that only tells the traces of the model's own properties, and does not check what they show. */
     public Playback(Model model) {
+        this(model, null);
+    }
+
+    public Playback(Model model, @Nullable List<Property> properties) {
+        this.properties = properties;
         this.model = model;
         interpreter = new Interpreter(model);
         switchIndexes = indexes(model.switches().stream().map(Switch::name).toList());
@@ -49,9 +64,14 @@ public final class Playback {
         if (counterexample.traceLeftOut() != null) {
             return new End(step.after(), counterexample.traceLeftOut());
         }
+        boolean own = counterexample.concernsOwnProperty();
+        List<Move> moves = new ArrayList<>();
         for (Counterexample.Entry entry : counterexample.trace()) {
             State state = step.after();
-            Optional<State> next = move(entry, state).flatMap(move -> interpreter.follow(state, move));
+            Optional<Move> named = move(entry, state);
+            named.ifPresent(moves::add);
+            Optional<State> next = named.flatMap(
+                    move -> own ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move));
             step = new Step(step.number() + 1, step.time() + entry.delay(), entry, state, next.orElse(state));
             if (next.isEmpty()) {
                 return new End(
@@ -60,7 +80,7 @@ public final class Playback {
             }
             viewer.accept(step);
         }
-        return new End(step.after(), disproof(counterexample, step.after()));
+        return new End(step.after(), disproof(counterexample, moves, step.after()));
     }
 
     private Optional<Move> move(Counterexample.Entry entry, State state) {
@@ -80,10 +100,13 @@ public final class Playback {
                 entry.delay(), entry.fire().stream().map(indexes::get).sorted().toList()));
     }
 
-    private @Nullable String disproof(Counterexample claim, State end) {
+    private @Nullable String disproof(Counterexample claim, List<Move> moves, State end) {
         Configuration configuration = configuration(end);
         if (!configuration.name().equals(claim.configuration())) {
             return "the trace ends in " + configuration.name() + ", not in " + claim.configuration();
+        }
+        if (claim.concernsOwnProperty()) {
+            return properties == null ? null : ownDisproof(claim, moves, properties);
         }
         if (claim.endsInStandstill()) {
             return new StandstillSearch(model, interpreter).isStandstill(end)
@@ -110,6 +133,20 @@ public final class Playback {
                         ? null
                         : "the last state does not violate an invariant named " + claim.invariant();
         };
+    }
+
+    private @Nullable String ownDisproof(Counterexample claim, List<Move> moves, List<Property> known) {
+        for (Property property : known) {
+            if (property.name().equals(claim.property())) {
+                return TraceCheck.fault(
+                        interpreter,
+                        property.claim(),
+                        moves,
+                        Objects.requireNonNullElse(claim.loop(), Verdict.Trace.NO_LOOP),
+                        LISTING_WORK);
+            }
+        }
+        return "the model has no property named " + claim.property();
     }
 
     private Configuration configuration(State state) {

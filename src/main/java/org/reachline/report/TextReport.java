@@ -17,6 +17,7 @@ import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
+import org.reachline.language.text.Allowance;
 import org.reachline.model.Model;
 import org.reachline.warning.Warning;
 
@@ -98,12 +99,28 @@ public final class TextReport {
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
+        addOwnProperties(result);
         for (PropertyResult property : result.failedProperties()) {
             lines.add("");
             VerdictText.failures(property, against).forEach(line -> lines.add("  " + line));
         }
         addCounterexamples(result);
         addWarnings(result.warnings());
+    }
+
+    private void addOwnProperties(Result.Complete result) {
+        List<PropertyResult> own = result.properties().stream()
+                .filter(property -> Allowance.named(property.name()).isEmpty())
+                .toList();
+        if (!own.isEmpty()) {
+            TextTable table = new TextTable("Property", "Verdict", ">Value");
+            own.forEach(property -> table.add(
+                    property.name(),
+                    property.holds() ? "holds" : "FAILS",
+                    property.value() == null ? "" : Words.number(property.value())));
+            lines.add("");
+            table.lines().forEach(line -> lines.add("  " + line));
+        }
     }
 
     private void addCounterexamples(Result result) {

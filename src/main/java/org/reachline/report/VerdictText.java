@@ -14,6 +14,8 @@ import org.reachline.check.Result;
 
 /** Puts what was found into a few words. */
 public final class VerdictText {
+    private static final int NAMED_PROPERTIES = 5;
+
     private VerdictText() {}
 
     /** Whether a result is complete, and nothing was found. */
@@ -66,7 +68,13 @@ public final class VerdictText {
         if (violations > 0) {
             findings.add("INVARIANT VIOLATED in " + violations + ofAll);
         }
-        result.failedProperties().forEach(property -> findings.add("PROPERTY " + property.name() + " FAILS"));
+        List<PropertyResult> failed = result.failedProperties();
+        failed.stream()
+                .limit(NAMED_PROPERTIES)
+                .forEach(property -> findings.add("PROPERTY " + property.name() + " FAILS"));
+        if (failed.size() > NAMED_PROPERTIES) {
+            findings.add("and " + (failed.size() - NAMED_PROPERTIES) + " more");
+        }
         if (!findings.isEmpty()) {
             return String.join(", ", findings);
         }

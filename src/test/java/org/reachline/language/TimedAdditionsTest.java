@@ -7,7 +7,6 @@ import java.math.BigInteger;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
@@ -95,17 +94,11 @@ final class TimedAdditionsTest {
         assertThat(model.configurations().getFirst().transitions()).hasSize(2).allMatch(Transition::fallsDue);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "anytime transition t : done -> busy on finish, '', cannot have 'on'",
-        "'', property p : AG cell.mill.busy, are not supported",
-        "'', property p : live cell.mill, are not supported",
-        "'', property p : cell.mill.busy leads to cell.mill.done, are not supported"
-    })
-    void whatHasNoMeaningIsRefused(String member, String declaration, String message) {
-        assertThatThrownBy(() -> Models.parse(MILL.formatted(member, declaration)))
+    @Test
+    void aForcedTransitionCannotBeAnytime() {
+        assertThatThrownBy(() -> Models.parse(MILL.formatted("anytime transition t : done -> busy on finish", "")))
                 .isInstanceOf(ModelException.class)
-                .hasMessageContaining(message);
+                .hasMessageContaining("cannot have 'on'");
     }
 
     private static List<Long> waits(String text) {

@@ -65,6 +65,9 @@ public final class PlainVerdicts {
                     .as("whether there is a trace for %s", claim)
                     .isEqualTo(traced);
             if (traced) {
+                Verdict.Trace trace = verdict.trace();
+                assertThat(TraceCheck.fault(plain.interpreter, claim, trace.moves(), trace.loop(), 0))
+                        .isNull();
                 plain.checkTrace(claim, verdict);
             }
         }

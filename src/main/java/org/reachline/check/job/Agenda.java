@@ -17,6 +17,7 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
@@ -37,6 +38,7 @@ final class Agenda {
     private static final int MAX_TASKS_UNDER_WAY = 1024;
 
     private final Model model;
+    private final List<Claim> claims;
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
@@ -70,11 +72,12 @@ final class Agenda {
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
-    Agenda(BuiltInProperties properties, TraceBudget traces) {
+    Agenda(BuiltInProperties properties, List<Claim> claims, TraceBudget traces) {
+        this.claims = claims;
         this.traces = traces;
         this.properties = properties;
         model = properties.watchedModel();
-        groups = new KeepGroups(model);
+        groups = new KeepGroups(model, !claims.isEmpty());
         interpreter = new Interpreter(model);
         standstills = new StandstillSearch(model, interpreter);
         confirmations = new Confirmations(model, groups, interpreter, traces);
@@ -83,7 +86,7 @@ final class Agenda {
     }
 
     ModelPart cut(Set<Integer> entries) {
-        return ModelPart.cut(model, groups, entries, properties.seeksStandstill() ? this::isDeadEnd : null);
+        return ModelPart.cut(model, groups, entries, properties.seeksStandstill() ? this::isDeadEnd : null, claims);
     }
 
     /** If that cannot be told, either answer serves as long as the entry is never entered. */

@@ -27,8 +27,8 @@ import org.reachline.task.Witness;
  * therefore replayed on its own and once, however many counterexamples pass through it.
  */
 final class Counterexamples {
-    private static final long MAX_CHARACTERS = 16_000_000;
-    private static final String LEFT_OUT = String.format(
+    static final long MAX_CHARACTERS = 16_000_000;
+    static final String LEFT_OUT = String.format(
             Locale.ROOT,
             "the trace is left out, since those of one result may have %,d steps and %,d characters of names in all, and must be found within the memory and the time limit",
             Witness.MAX_MOVES,

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.math.BigDecimal;
@@ -29,6 +30,7 @@ import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.language.ParsedModel;
+import org.reachline.model.Property;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
@@ -87,7 +89,7 @@ final class JobDriver implements Job {
         properties = new BuiltInProperties(parsed, this::yieldToEnd);
         failFast = options.failFast();
         this.options = (properties.waivesGoals() ? options.withoutFailFast() : options).forTasks();
-        agenda = new Agenda(properties, traces);
+        agenda = new Agenda(properties, Lists.transform(parsed.properties(), Property::claim), traces);
     }
 
     static JobDriver start(

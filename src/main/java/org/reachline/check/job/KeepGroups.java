@@ -25,12 +25,13 @@ final class KeepGroups {
     /** For each configuration, the one that names its group. */
     private final int[] groups;
 
-    KeepGroups(Model model) {
+    /** Claims speak of the whole graph, so in a model that has any, every switch joins. */
+    KeepGroups(Model model, boolean hasClaims) {
         this.model = model;
         switchesFrom = model.switchesBySource();
         DisjointSets joined = new DisjointSets(model.configurations().size());
         for (Switch change : model.switches()) {
-            if (!change.kept().isEmpty()) {
+            if (hasClaims || !change.kept().isEmpty()) {
                 joined.join(change.source(), change.target());
             }
         }

@@ -16,6 +16,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
 import org.reachline.check.Source;
 import org.reachline.compose.ComponentUse;
+import org.reachline.model.Claim;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -24,6 +25,7 @@ import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
@@ -34,7 +36,8 @@ import org.reachline.task.Witness;
  */
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
     /** {@code deadEnds} is null unless standstills are sought. It accepts the exits' targets that can never move. */
-    static ModelPart cut(Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds) {
+    static ModelPart cut(
+            Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds, List<Claim> claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -50,7 +53,11 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         }
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
-        Task task = new Task(cut, entries.stream().map(positions::get).toList(), deadEnds != null);
+        Task task = new Task(
+                cut,
+                entries.stream().map(positions::get).toList(),
+                deadEnds != null,
+                claims.stream().map(claim -> claim.select(configurations)).toList());
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 
@@ -63,13 +70,18 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             shares.put(configurations.get(index), outcome.shares().get(index));
             reuse.put(configurations.get(index), reuse(answer, index));
         }
+        List<Verdict> verdicts = outcome.verdicts().stream()
+                .map(verdict ->
+                        verdict.mapMoves(moves -> moves.stream().map(this::lift).toList()))
+                .toList();
         return new PartAnswer(
-                this, shares, reuse, lift(outcome.witnesses().stream(), traces), outcome.knowsTimeLocks());
+                this, shares, reuse, lift(outcome.witnesses().stream(), traces), verdicts, outcome.knowsTimeLocks());
     }
 
     /** Turns what was found in the canonical task, which has no answer, into the model's terms. */
     PartAnswer lift(List<Witness> found, TraceBudget traces) {
-        return new PartAnswer(this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces), false);
+        return new PartAnswer(
+                this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces), List.of(), false);
     }
 
     private Reuse reuse(Answer answer, int configuration) {

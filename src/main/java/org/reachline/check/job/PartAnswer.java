@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.reachline.check.Reuse;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
@@ -19,6 +20,7 @@ record PartAnswer(
         Map<Integer, Share> shares,
         Map<Integer, Reuse> reuse,
         List<Witness> witnesses,
+        List<Verdict> verdicts,
         boolean knowsTimeLocks) {
     boolean complete() {
         return !shares.isEmpty();
@@ -35,7 +37,7 @@ record PartAnswer(
                         ? new Witness(witness.goal(), start, List.of(), witness.path())
                         : witness)
                 .toList();
-        return new PartAnswer(part, shares, reuse, proved, knowsTimeLocks);
+        return new PartAnswer(part, shares, reuse, proved, verdicts, knowsTimeLocks);
     }
 
     /** Returns the witnesses of deadlocks and violations. */

@@ -120,6 +120,7 @@ record PropertyVerdicts(
                                 kind.word(),
                                 false,
                                 null,
+                                null,
                                 subject.configuration(),
                                 subject.name(),
                                 warning.location(),

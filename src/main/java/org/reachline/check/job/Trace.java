@@ -30,9 +30,16 @@ record Trace(@Nullable Trace start, List<Counterexample.Entry> rest, long length
         if (witness.goal().kind() == Goal.Kind.EXIT) {
             moves.add(new Move.Reconfigure(0, witness.goal().index()));
         }
+        return witness.traceLeftOut()
+                ? new Trace(this, List.of(), length + Witness.MAX_MOVES + 1, characters)
+                : followedBy(witness.entry(), moves, model);
+    }
+
+    /** Extends a trace that ends in a configuration. */
+    Trace followedBy(int configuration, List<Move> moves, Model model) {
         List<Counterexample.Entry> entries = new ArrayList<>();
         long named = 0;
-        int current = witness.entry();
+        int current = configuration;
         for (Move move : moves) {
             switch (move) {
                 case Move.Fire(long delay, List<Integer> step) -> {
@@ -54,8 +61,7 @@ record Trace(@Nullable Trace start, List<Counterexample.Entry> rest, long length
                 }
             }
         }
-        long added = witness.traceLeftOut() ? Witness.MAX_MOVES + 1 : entries.size();
-        return new Trace(this, entries, length + added, characters + named);
+        return new Trace(this, entries, length + entries.size(), characters + named);
     }
 
     List<Counterexample.Entry> entries() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
@@ -18,6 +19,7 @@ import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
+import org.reachline.task.Verdict;
 import org.reachline.task.Work;
 import org.reachline.warning.Warning;
 import org.reachline.warning.Warnings;
@@ -29,12 +31,14 @@ final class Verdicts {
     private final ParsedModel parsed;
     private final Map<Goal, Counterexample> counterexamples;
     private final PartCycles cycles;
+    private final List<Verdict> own;
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
     Verdicts(ParsedModel parsed, List<PartAnswer> answers, Map<Goal, Counterexample> counterexamples) {
         this.parsed = parsed;
         this.counterexamples = counterexamples;
+        own = answers.stream().flatMap(answer -> answer.verdicts().stream()).toList();
         ListMultimap<Integer, Counterexample> found = ArrayListMultimap.create();
         counterexamples.forEach((goal, counterexample) -> {
             if (counterexample.kind() != Counterexample.Kind.PROPERTY) {
@@ -70,7 +74,11 @@ final class Verdicts {
                 edgesKnown ? shares.stream().map(Share::edges).reduce(BigInteger.ZERO, BigInteger::add) : null,
                 configurations.stream().anyMatch(ConfigurationResult::deadlock),
                 configurations,
-                new PropertyVerdicts(parsed, properties, shares, counterexamples).judge(warnings, timeLocks),
+                Stream.concat(
+                                new PropertyVerdicts(parsed, properties, shares, counterexamples)
+                                        .judge(warnings, timeLocks).stream(),
+                                OwnProperties.of(parsed, own).stream())
+                        .toList(),
                 warnings,
                 label.timed(work));
     }

@@ -1,11 +1,21 @@
 package org.reachline.cli.checking;
 
 import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.reachline.language.Sources;
 
 /** Checks models side by side, with the same options. */
 public interface Checks extends AutoCloseable {
     /** Starts on a file without blocking. Whatever is wrong with the file is told in its result. */
-    Ticket start(Path model);
+    default Ticket start(Path model) {
+        return start(model.toString(), () -> collect(model));
+    }
+
+    /** Likewise, on the files that a supplier reads. */
+    Ticket start(String name, Supplier<Sources> files);
+
+    /** Reads a model's files as these checks need them. */
+    Sources collect(Path model);
 
     @Override
     void close();

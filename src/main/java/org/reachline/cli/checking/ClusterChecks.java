@@ -3,6 +3,7 @@ package org.reachline.cli.checking;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.exit.Failures;
@@ -27,8 +28,13 @@ final class ClusterChecks implements Checks {
     }
 
     @Override
-    public Ticket start(Path model) {
-        CompletableFuture<Submitter.Submitted> submitted = submitter.submit(model);
+    public Sources collect(Path model) {
+        return Sources.collectUpToFault(model);
+    }
+
+    @Override
+    public Ticket start(String model, Supplier<Sources> files) {
+        CompletableFuture<Submitter.Submitted> submitted = submitter.submit(model, files);
         CompletableFuture<String> job = submitted.thenApply(Submitter.Submitted::job);
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());

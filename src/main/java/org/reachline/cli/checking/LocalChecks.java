@@ -32,10 +32,14 @@ final class LocalChecks implements Checks {
     }
 
     @Override
-    public Ticket start(Path model) {
-        Supplier<Sources> sources =
-                Suppliers.memoize(() -> Sources.collect(model).withAgainst(old));
-        Job job = checker.check(model.toString(), () -> ModelReader.parse(sources.get()), options);
+    public Sources collect(Path model) {
+        return Sources.collect(model);
+    }
+
+    @Override
+    public Ticket start(String name, Supplier<Sources> files) {
+        Supplier<Sources> sources = Suppliers.memoize(() -> files.get().withAgainst(old));
+        Job job = checker.check(name, () -> ModelReader.parse(sources.get()), options);
         CompletableFuture<Result> result = old == null
                 ? job.result()
                 : job.result()

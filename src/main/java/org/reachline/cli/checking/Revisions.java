@@ -5,9 +5,11 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.option.FormulaFile;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.language.diagnostic.ModelException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,6 +27,14 @@ public final class Revisions {
             description = "Also say what was edited since this model, and which findings are new, known or fixed.")
     private @Nullable Path against;
 
+    @Mixin
+    private FormulaFile formulas;
+
+    /** Returns a model's files together with those that every model is to have. */
+    public Sources complete(Sources model) {
+        return formulas.addTo(model);
+    }
+
     public List<Path> files(PrintWriter err) throws IOException {
         return ModelFiles.of(models, err);
     }
@@ -34,7 +44,7 @@ public final class Revisions {
         if (against == null) {
             return null;
         }
-        Sources old = Sources.collect(against);
+        Sources old = complete(Sources.collect(against));
         var _ = ModelReader.parse(old);
         return old;
     }

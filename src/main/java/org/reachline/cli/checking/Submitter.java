@@ -1,11 +1,11 @@
 package org.reachline.cli.checking;
 
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.PackedSources;
@@ -34,8 +34,9 @@ public final class Submitter implements AutoCloseable {
     }
 
     /** A model with a mistake still becomes a job, so that the night's results show it. */
-    public CompletableFuture<Submitted> submit(Path model) {
-        return CompletableFuture.completedFuture(model).thenComposeAsync(this::packAndUpload, threads);
+    public CompletableFuture<Submitted> submit(String model, Supplier<Sources> files) {
+        return CompletableFuture.completedFuture(model)
+                .thenComposeAsync(name -> packAndUpload(name, files.get()), threads);
     }
 
     /** Returns an executor for work that is to wait until all models so far are on their way. */
@@ -48,9 +49,9 @@ public final class Submitter implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private CompletableFuture<Submitted> packAndUpload(Path model) {
-        PackedSources sources = packer.pack(Sources.collectUpToFault(model).withAgainst(old));
-        return client.submit(JobSpec.of(UUID.randomUUID().toString(), owner(), model.toString(), options, sources))
+    private CompletableFuture<Submitted> packAndUpload(String model, Sources files) {
+        PackedSources sources = packer.pack(files.withAgainst(old));
+        return client.submit(JobSpec.of(UUID.randomUUID().toString(), owner(), model, options, sources))
                 .thenApply(job -> new Submitted(job, sources));
     }
 

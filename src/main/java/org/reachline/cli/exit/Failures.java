@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -64,7 +63,7 @@ public final class Failures {
     }
 
     /** Returns the result of a model that could not be read or checked on a cluster. Any other failure is thrown. */
-    public static Result asResult(Path model, String job, Throwable thrown) {
+    public static Result asResult(String model, String job, Throwable thrown) {
         Throwable failure = unwrap(thrown);
         Status status = switch (failure) {
             case ModelException _ -> Status.INVALID;
@@ -72,7 +71,7 @@ public final class Failures {
             case UnavailableException _ -> Status.FAILED;
             default -> throw new CompletionException(failure);
         };
-        return new Result.Unanswered(model.toString(), job, status, String.valueOf(failure.getMessage()));
+        return new Result.Unanswered(model, job, status, String.valueOf(failure.getMessage()));
     }
 
     static void say(PrintWriter err, String message) {

@@ -3,6 +3,7 @@ package org.reachline.cluster.protocol;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,7 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.TooLargeException;
+import org.reachline.language.Questions;
 import org.reachline.language.Sources;
 import org.reachline.language.diagnostic.ModelException;
 
@@ -31,14 +34,23 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     private static final int LONGEST_FINGERPRINT = 64;
 
     /** The name and length of each file, in the order of their bytes, and all else that {@link Sources} has. */
-    record Contents(String main, List<String> names, List<Integer> lengths, Map<String, String> links, int chunks) {
+    record Contents(
+            String main,
+            List<String> names,
+            List<Integer> lengths,
+            Map<String, String> links,
+            int chunks,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Questions questions) {
         static Contents of(Sources sources, int chunks) {
             return new Contents(
                     sources.main(),
                     List.copyOf(sources.files().keySet()),
                     sources.files().values().stream().map(file -> file.length).toList(),
                     sources.links(),
-                    chunks);
+                    chunks,
+                    sources.questions());
         }
     }
 
@@ -117,7 +129,8 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
             files.put(contents.names().get(file), Arrays.copyOfRange(joined, start, start + length));
             start += length;
         }
-        return new Sources(contents.main(), files, contents.links(), next.hasNext() ? unpack(next) : null);
+        return new Sources(
+                contents.main(), files, contents.links(), next.hasNext() ? unpack(next) : null, contents.questions());
     }
 
     /** Returns the bytes that it carries. */

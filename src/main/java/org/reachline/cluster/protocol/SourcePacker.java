@@ -11,6 +11,7 @@ import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.language.Sources;
+import org.reachline.store.Cbor;
 import org.reachline.store.Fingerprints;
 
 /** Makes {@link PackedSources}, and digests and compresses a chunk only once however many revisions have it. Thread-safe. */
@@ -60,5 +61,8 @@ public final class SourcePacker {
                 .putInt(sources.links().size());
         sources.files().forEach((name, file) -> putText(hasher, name).putInt(file.length));
         sources.links().forEach((from, to) -> putText(putText(hasher, from), to));
+        if (sources.questions() != null) {
+            hasher.putBytes(Cbor.write(sources.questions()));
+        }
     }
 }

@@ -6,7 +6,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.reachline.language.diagnostic.ModelException;
-import org.reachline.model.Location;
 import org.reachline.model.Model;
 
 /** Reads a PNML document that holds one place/transition net. */
@@ -31,20 +30,7 @@ public final class PnmlReader {
 
     /** Throws {@link ModelException} for anything else. The caller limits the length of the content. */
     public static Model read(String file, InputStream content) {
-        try {
-            return new PnmlReader(new XmlCursor(file, content)).document();
-        } catch (XMLStreamException e) {
-            String cause = "cannot read the XML: "
-                    + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-            throw e.getLocation() == null
-                    ? new ModelException(file, cause)
-                    : new ModelException(
-                            new Location(
-                                    file,
-                                    e.getLocation().getLineNumber(),
-                                    e.getLocation().getColumnNumber()),
-                            cause);
-        }
+        return XmlCursor.read(file, content, xml -> new PnmlReader(xml).document());
     }
 
     private Model document() throws XMLStreamException {

@@ -30,9 +30,32 @@ final class XmlCursor {
     private final String file;
     private final XMLStreamReader reader;
 
-    XmlCursor(String file, InputStream content) throws XMLStreamException {
+    /** Makes something of a whole document. */
+    interface DocumentReader<T> {
+        T read(XmlCursor xml) throws XMLStreamException;
+    }
+
+    private XmlCursor(String file, InputStream content) throws XMLStreamException {
         this.file = file;
         this.reader = FACTORY.createXMLStreamReader(content);
+    }
+
+    /** Throws {@link ModelException} if the content is no XML. */
+    static <T> T read(String file, InputStream content, DocumentReader<T> document) {
+        try {
+            return document.read(new XmlCursor(file, content));
+        } catch (XMLStreamException e) {
+            String cause = "cannot read the XML: "
+                    + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+            throw e.getLocation() == null
+                    ? new ModelException(file, cause)
+                    : new ModelException(
+                            new Location(
+                                    file,
+                                    e.getLocation().getLineNumber(),
+                                    e.getLocation().getColumnNumber()),
+                            cause);
+        }
     }
 
     private static XMLInputFactory factory() {

@@ -20,6 +20,13 @@ public sealed interface Declaration {
     /** Makes a kind of warning a finding. */
     record Deny(Name name) implements Declaration {}
 
+    /** A property of the whole graph. With a response it is a {@code leads to}, whose trigger is the formula. */
+    record Property(
+            Name name,
+            PropertyExpression formula,
+            @Nullable PropertyExpression response,
+            @Nullable Operand limit) implements Declaration {}
+
     /** A module; its parameters are its first members. */
     record ModuleType(Name name, List<Member> members) implements Declaration {}
 

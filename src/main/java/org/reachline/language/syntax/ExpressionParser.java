@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.model.Formula;
 
@@ -41,10 +42,15 @@ record ExpressionParser(Tokens tokens) {
             tokens.expect(")");
             return inner;
         }
-        List<Operand> left = sum();
+        return atom(this::term);
+    }
+
+    /** Reads a path alone, or a comparison of two sums. */
+    Expression atom(Supplier<Operand> term) {
+        List<Operand> left = tokens.separated("+", term);
         if (RELATIONS.keySet().stream().anyMatch(tokens::at)) {
             return new Expression.Comparison(
-                    left, requireNonNull(RELATIONS.get(tokens.take().text())), sum());
+                    left, requireNonNull(RELATIONS.get(tokens.take().text())), tokens.separated("+", term));
         }
         if (left.size() == 1 && left.getFirst() instanceof Reference place && !tokens.at("=")) {
             return new Expression.Marked(place);
@@ -52,11 +58,12 @@ record ExpressionParser(Tokens tokens) {
         throw tokens.unexpected("a comparison (<, <=, ==, !=, >= or >)");
     }
 
-    private List<Operand> sum() {
-        return tokens.separated(
-                "+",
-                () -> tokens.at(Token.Kind.NAME)
-                        ? new Reference(tokens.separated(".", tokens::name))
-                        : tokens.numeralOrName());
+    Operand term() {
+        return tokens.at(Token.Kind.NAME) ? new Reference(tokens.separated(".", tokens::name)) : tokens.numeralOrName();
+    }
+
+    /** Whether a name before this token is a part of a path, a sum or a comparison. */
+    static boolean continuesTerm(Token token) {
+        return token.is(".") || token.is("+") || RELATIONS.keySet().stream().anyMatch(token::is);
     }
 }

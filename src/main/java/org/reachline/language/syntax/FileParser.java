@@ -24,11 +24,6 @@ public final class FileParser {
 
     private Declaration declaration() {
         Location start = tokens.location();
-        if (tokens.at("property")) {
-            throw new ModelException(
-                    start,
-                    "a model's own properties (CTL, 'live' and 'leads to') are not supported; write an invariant");
-        }
         String keyword = tokens.expect(
                 "import",
                 "module",
@@ -40,7 +35,8 @@ public final class FileParser {
                 "timing",
                 "constant",
                 "allow",
-                "deny");
+                "deny",
+                "property");
         return switch (keyword) {
             case "import" -> new Declaration.Import(tokens.string());
             case "module" -> module();
@@ -56,6 +52,7 @@ public final class FileParser {
             }
             case "constant" -> constant();
             case "allow" -> new Declaration.Allow(tokens.name(), tokens.accept("in") ? tokens.name() : null);
+            case "property" -> new PropertyParser(tokens).property();
             case "deny" -> new Declaration.Deny(tokens.name());
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
         };

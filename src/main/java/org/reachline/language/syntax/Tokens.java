@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.diagnostic.Spelling;
 import org.reachline.model.Location;
@@ -14,6 +15,7 @@ import org.reachline.model.Location;
 final class Tokens {
     private final Lexer lexer;
     private Token current;
+    private @Nullable Token following;
 
     Tokens(String file, byte[] bytes) {
         lexer = new Lexer(file, bytes);
@@ -34,8 +36,17 @@ final class Tokens {
 
     Token take() {
         Token taken = current;
-        current = lexer.next();
+        current = following();
+        following = null;
         return taken;
+    }
+
+    /** Returns the token after the current one. */
+    Token following() {
+        if (following == null) {
+            following = lexer.next();
+        }
+        return following;
     }
 
     boolean accept(String word) {

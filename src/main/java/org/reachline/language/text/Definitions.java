@@ -19,7 +19,7 @@ import org.reachline.model.Transition;
  * What a valid model's text says, without its comments, layout and order.
  *
  * @param blocks the modules and configurations, by their keyword and name
- * @param outside the switches, settings and constants
+ * @param outside the switches, settings, constants and properties
  */
 public record Definitions(Map<Title, Definition> blocks, Definition outside) {
     /** Modules and configurations have a namespace each. */
@@ -46,6 +46,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside) {
                 case Declaration.Allow(Name name, Name where) ->
                     outside.put("allow " + name.text() + (where == null ? "" : " in " + where.text()), "");
                 case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
+                case Declaration.Property property ->
+                    outside.put("property " + property.name().text(), " : " + text.property(property));
                 case Declaration.Import _ -> {}
             }
         }

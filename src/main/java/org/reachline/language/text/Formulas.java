@@ -2,6 +2,7 @@ package org.reachline.language.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.reachline.language.syntax.Expression;
 import org.reachline.language.syntax.Operand;
 import org.reachline.language.syntax.Reference;
@@ -10,17 +11,24 @@ import org.reachline.model.Formula;
 /** Resolves the paths and parameters of checked formulas that stand in one scope. */
 record Formulas(Scope scope) {
     Formula flatten(Expression expression) {
+        return flatten(expression, this::sum);
+    }
+
+    static Formula flatten(Expression expression, Function<List<Operand>, Formula.Sum> sum) {
         return switch (expression) {
-            case Expression.Not not -> new Formula.Not(flatten(not.operand()));
+            case Expression.Not not -> new Formula.Not(flatten(not.operand(), sum));
             case Expression.And and ->
-                new Formula.And(and.parts().stream().map(this::flatten).toList());
+                new Formula.And(
+                        and.parts().stream().map(part -> flatten(part, sum)).toList());
             case Expression.Or or ->
-                new Formula.Or(or.parts().stream().map(this::flatten).toList());
+                new Formula.Or(
+                        or.parts().stream().map(part -> flatten(part, sum)).toList());
             case Expression.Marked marked ->
                 new Formula.Comparison(
-                        sum(List.of(marked.place())), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1));
+                        sum.apply(List.of(marked.place())), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1));
             case Expression.Comparison comparison ->
-                new Formula.Comparison(sum(comparison.left()), comparison.relation(), sum(comparison.right()));
+                new Formula.Comparison(
+                        sum.apply(comparison.left()), comparison.relation(), sum.apply(comparison.right()));
         };
     }
 

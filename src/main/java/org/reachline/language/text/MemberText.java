@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.reachline.language.syntax.Arithmetic;
+import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.Expression;
 import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
+import org.reachline.language.syntax.PropertyExpression;
 import org.reachline.language.syntax.Reference;
 import org.reachline.model.Formula;
 
@@ -81,6 +83,24 @@ final class MemberText {
                 sorted(comparison.left(), this::term, " + ")
                         + sign(comparison.relation())
                         + sorted(comparison.right(), this::term, " + ");
+        };
+    }
+
+    String property(Declaration.Property property) {
+        PropertyExpression response = property.response();
+        Operand limit = property.limit();
+        return formula(property.formula())
+                + (response == null ? "" : " leads to " + formula(response))
+                + (limit == null ? "" : " within " + number(limit));
+    }
+
+    private String formula(PropertyExpression formula) {
+        return switch (formula) {
+            case PropertyExpression.Atom(Expression test) -> formula(test);
+            case PropertyExpression.In(Name configuration) -> "in " + configuration.text();
+            case PropertyExpression.Live(Reference path) -> "live " + path.text();
+            case PropertyExpression.Applied applied ->
+                applied.operator().spell(applied.operands().stream().map(this::formula));
         };
     }
 

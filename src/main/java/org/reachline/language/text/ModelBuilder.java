@@ -3,6 +3,7 @@ package org.reachline.language.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
@@ -10,6 +11,7 @@ import org.reachline.language.syntax.Declaration;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 
@@ -18,6 +20,7 @@ public final class ModelBuilder {
     private final Namespace<Block> modules = new Namespace<>("module");
     private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
     private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
+    private final Namespace<Declaration.Property> properties = new Namespace<>("property");
     private final Settings settings = new Settings();
     private final Constants constants = new Constants();
     private final Inheritance inheritance = new Inheritance(constants);
@@ -36,6 +39,7 @@ public final class ModelBuilder {
             case Declaration.Constant constant -> constants.declare(constant);
             case Declaration.Allow allow -> allows.add(allow);
             case Declaration.Deny deny -> denials.add(deny);
+            case Declaration.Property property -> properties.declare(property.name(), property);
             case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
         }
     }
@@ -61,6 +65,13 @@ public final class ModelBuilder {
                 .map(new Switches(modules, roots, budget)::flatten)
                 .toList();
         return new Model(nets, changes, rules, settings.initial(blocks));
+    }
+
+    /** Returns the model's own properties, or if there is a query, only that. */
+    public List<Property> properties(Model model, @Nullable String query) {
+        PropertyResolver resolver = new PropertyResolver(model, constants);
+        List<Property> own = properties.values().stream().map(resolver::resolve).toList();
+        return query == null ? own : List.of(resolver.query(query));
     }
 
     public List<OpenInput> openInputs() {

@@ -1,0 +1,95 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Result;
+import org.reachline.cli.checking.Checks;
+import org.reachline.cli.checking.Ticket;
+import org.reachline.cli.checking.Venue;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.CheckFlags;
+import org.reachline.cli.output.ProgressLine;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+import org.reachline.model.Model;
+import org.reachline.report.Json;
+import org.reachline.report.QueryReport;
+import org.reachline.report.TextReport;
+import org.reachline.task.CheckOptions;
+import org.reachline.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "query",
+        customSynopsis = "reachline query [OPTIONS] (MODEL | --job ID) FORMULA",
+        description = "Count the reachable states that satisfy a formula, and show a trace to one.")
+final class QueryCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(
+            arity = "1..2",
+            paramLabel = "[MODEL] FORMULA",
+            hideParamSyntax = true,
+            description = "A .tnces or .pnml file, and a CTL formula such as 'in Slow and not EF ctl.idle'.")
+    private List<String> arguments;
+
+    @Option(names = "--job", paramLabel = "ID", description = "Ask about the model of this job, instead of a file.")
+    private @Nullable String job;
+
+    @Option(names = "--json", description = "Print the answer as one JSON object, which replay also reads.")
+    private boolean json;
+
+    @Mixin
+    private Venue venue;
+
+    @Mixin
+    private CheckFlags flags;
+
+    @Override
+    public Integer call() throws IOException {
+        CheckOptions options = flags.options();
+        checkArgument(!options.failFast(), "query needs the whole graph, so it cannot --fail-fast");
+        checkArgument(arguments.size() == (job == null ? 2 : 1), "give either a MODEL or --job ID, and then a FORMULA");
+        Sources sources = (job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job))
+                .withQuery(arguments.getLast());
+        Model model = ModelReader.read(sources);
+        try (Checks checks = venue.open(options)) {
+            Ticket ticket = checks.start(job == null ? arguments.getFirst() : sources.main(), () -> sources);
+            Result result;
+            try (ProgressLine _ = ProgressLine.of(spec.commandLine().getErr(), List.of(ticket))) {
+                result = ticket.result().join();
+            }
+            return report(result, model);
+        }
+    }
+
+    private Sources sourcesOf(String id) throws IOException {
+        try (ClusterClient client = venue.connection().open()) {
+            return client.sources(id);
+        }
+    }
+
+    private int report(Result result, Model model) {
+        PrintWriter out = spec.commandLine().getOut();
+        if (result instanceof Result.Complete complete) {
+            QueryReport report = QueryReport.of(complete, arguments.getLast());
+            out.println(json ? Json.write(report) : report.text(() -> model));
+            return ExitCode.CLEAN;
+        }
+        (json ? out : spec.commandLine().getErr())
+                .println(json ? Json.write(result) : TextReport.of(result, () -> model));
+        return ExitCode.of(result);
+    }
+}

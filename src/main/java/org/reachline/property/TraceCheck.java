@@ -1,0 +1,216 @@
+package org.reachline.property;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
+import org.reachline.model.Claim;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.StateFormula;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Verdict;
+
+/**
+ * Holds the trace of a claim against the plain interpreter: that it is a path, that its loop closes, and that it shows
+ * the claim to fail, or ends in a counted state. What a formula says of all paths from a state can be checked only by
+ * listing them, and where they are too many, it is taken to be as the trace needs it.
+ */
+public final class TraceCheck {
+    private final Interpreter interpreter;
+    private final boolean lateSwitches;
+    private final List<Move> moves;
+    private final int loop;
+    private final int last;
+
+    /** All states that are reachable from some state of the trace, if they are few enough. */
+    private @Nullable InterpretedSets listed;
+
+    private @Nullable SetAlgebra algebra;
+
+    private TraceCheck(Interpreter interpreter, Claim claim, List<Move> moves, int loop) {
+        this.interpreter = interpreter;
+        this.moves = moves;
+        this.loop = loop;
+        lateSwitches = claim instanceof Claim.LeadsTo;
+        last = moves.size();
+    }
+
+    /** Returns why a trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}. */
+    public static @Nullable String fault(Interpreter interpreter, Claim claim, List<Move> moves, int loop, long work) {
+        return new TraceCheck(interpreter, claim, moves, loop).fault(claim, work);
+    }
+
+    private @Nullable String fault(Claim claim, long work) {
+        State end = walk(last, (_, _) -> {});
+        if (end == null) {
+            return "an entry is not an edge";
+        }
+        if (loop != Verdict.Trace.NO_LOOP && (loop < 0 || loop >= last || !end.equals(walk(loop, (_, _) -> {})))) {
+            return "the last state is not the one from which the loop begins";
+        }
+        if (work > 0 && !list(interpreter.initial(), work / 2)) {
+            list(end, work / 2);
+        }
+        return switch (claim) {
+            case Claim.Holds holds ->
+                shown(holds.formula(), false).get(0) ? null : "it does not show that the formula is false";
+            case Claim.LeadsTo leads ->
+                isUnanswered(leads) ? null : "it does not show that the response can be late or missing";
+            case Claim.Count count ->
+                possible(count.formula(), true).get(last) ? null : "the formula is false in the last state";
+            case Claim.Bound _ -> "a bound has no trace";
+        };
+    }
+
+    private boolean list(State start, long work) {
+        try {
+            InterpretedSets sets = new InterpretedSets(interpreter.within(new SearchBudget(work)), start);
+            listed = sets;
+            algebra = new SetAlgebra(sets, new AtomicInteger()::incrementAndGet);
+            return true;
+        } catch (NoVerdictException tooMany) {
+            return false;
+        }
+    }
+
+    private boolean isUnanswered(Claim.LeadsTo claim) {
+        BitSet trigger = possible(claim.trigger(), true);
+        BitSet waiting = possible(claim.response(), false);
+        if (trigger.intersects(endless(waiting))) {
+            return true;
+        }
+        long waits = 0;
+        for (int position = last - 1; position >= 0; position--) {
+            waits = waiting.get(position) ? waits + moves.get(position).delay() : 0;
+            if (trigger.get(position) && waits > claim.limit()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the positions from which the rest of the trace may be the reason why a formula has a value. */
+    private BitSet shown(StateFormula formula, boolean value) {
+        BitSet shown = possible(formula, value);
+        if (CtlCheck.hasPath(formula, value)) {
+            shown.and(
+                    switch (formula) {
+                        case StateFormula.Not not -> shown(not.operand(), !value);
+                        case StateFormula.And and ->
+                            union(and.operands().stream()
+                                    .filter(operand -> !value || CtlCheck.hasPath(operand, true))
+                                    .map(operand -> shown(operand, value)));
+                        case StateFormula.ExistsNext next ->
+                            shown(next.operand(), true).get(1, last + 1);
+                        case StateFormula.ExistsUntil until ->
+                            until(possible(until.through(), true), shown(until.goal(), true));
+                        case StateFormula.AllUntil until -> {
+                            BitSet waiting = possible(until.goal(), false);
+                            BitSet stopped = possible(until.through(), false);
+                            stopped.and(waiting);
+                            yield union(Stream.of(endless(waiting), until(waiting, stopped)));
+                        }
+                        default -> shown;
+                    });
+        }
+        return shown;
+    }
+
+    /** Returns the positions at which a formula has a value, or is not known to lack it. */
+    private BitSet possible(StateFormula formula, boolean value) {
+        return switch (formula) {
+            case StateFormula.Marking marking ->
+                where(state -> marking.formulas().get(state.configuration()).holds(state.marking()) == value);
+            case StateFormula.Fires fires ->
+                where(state -> interpreter.canFire(state, fires.transitions().get(state.configuration())) == value);
+            case StateFormula.Deadlock _ -> where(state -> interpreter.isDeadlock(state) == value);
+            case StateFormula.Not not -> possible(not.operand(), !value);
+            case StateFormula.And and -> {
+                Stream<BitSet> operands = and.operands().stream().map(operand -> possible(operand, value));
+                yield value ? complement(union(operands.map(this::complement))) : union(operands);
+            }
+            case StateFormula.ExistsNext _ -> byListing(formula, value);
+            case StateFormula.ExistsUntil until -> untilPossible(formula, until.goal(), value);
+            case StateFormula.AllUntil until -> untilPossible(formula, until.goal(), value);
+        };
+    }
+
+    private BitSet untilPossible(StateFormula formula, StateFormula goal, boolean value) {
+        BitSet possible = byListing(formula, value);
+        if (!value) {
+            possible.and(possible(goal, false));
+        }
+        return possible;
+    }
+
+    private BitSet byListing(StateFormula formula, boolean value) {
+        InterpretedSets sets = listed;
+        if (sets == null) {
+            return complement(new BitSet());
+        }
+        int satisfying = requireNonNull(algebra).satisfying(formula);
+        return where(state ->
+                !sets.lists(state) || sets.members(satisfying, List.of(state)).get(0) == value);
+    }
+
+    /** Returns the positions from which the trace stays among some for ever: in its loop, or because it ends at rest. */
+    private BitSet endless(BitSet among) {
+        int first = among.previousClearBit(last) + 1;
+        BitSet endless = new BitSet();
+        if (loop == Verdict.Trace.NO_LOOP
+                ? where(state -> interpreter.longestWait(state) == Long.MAX_VALUE)
+                        .get(last)
+                : first <= loop) {
+            endless.set(first, last + 1);
+        }
+        return endless;
+    }
+
+    private BitSet until(BitSet through, BitSet goal) {
+        BitSet found = (BitSet) goal.clone();
+        for (int position = last - 1; position >= 0; position--) {
+            found.set(position, goal.get(position) || (through.get(position) && found.get(position + 1)));
+        }
+        return found;
+    }
+
+    private static BitSet union(Stream<BitSet> sets) {
+        return sets.collect(BitSet::new, BitSet::or, BitSet::or);
+    }
+
+    private BitSet complement(BitSet positions) {
+        positions.flip(0, last + 1);
+        return positions;
+    }
+
+    /** The states are made anew each time, since those of a long trace of a large net would fill the heap. */
+    private BitSet where(Predicate<State> wanted) {
+        BitSet positions = new BitSet();
+        walk(last, (state, position) -> positions.set(position, wanted.test(state)));
+        return positions;
+    }
+
+    /** Returns the state after some moves, or null if one of them is not possible. */
+    private @Nullable State walk(int length, ObjIntConsumer<State> visitor) {
+        State state = interpreter.initial();
+        visitor.accept(state, 0);
+        for (int position = 0; position < length; position++) {
+            Move move = moves.get(position);
+            state = (lateSwitches ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move))
+                    .orElse(null);
+            if (state == null) {
+                return null;
+            }
+            visitor.accept(state, position + 1);
+        }
+        return state;
+    }
+}

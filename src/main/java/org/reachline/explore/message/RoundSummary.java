@@ -8,13 +8,13 @@ import org.reachline.shard.RoundWork;
  *
  * @param mostWork the most that any of them did
  * @param collect whether any wants to collect its garbage
- * @param hold whether any has been told to hold
+ * @param holds the most times that any has been told to hold
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record RoundSummary(RoundWork mostWork, boolean collect, boolean hold) {
-    public static final RoundSummary NONE = new RoundSummary(RoundWork.NONE, false, false);
+public record RoundSummary(RoundWork mostWork, boolean collect, int holds) {
+    public static final RoundSummary NONE = new RoundSummary(RoundWork.NONE, false, 0);
 
     public RoundSummary and(RoundSummary other) {
-        return new RoundSummary(mostWork.max(other.mostWork), collect || other.collect, hold || other.hold);
+        return new RoundSummary(mostWork.max(other.mostWork), collect || other.collect, Math.max(holds, other.holds));
     }
 }

@@ -73,7 +73,7 @@ final class Owner implements AutoCloseable {
             }
             case Order.Load load -> load(load, exchange.owners());
             case Order.Poll poll -> {
-                phase = poll.phase();
+                enter(poll.phase());
                 exchange.grant(poll.creditBytes());
             }
             case Order.Survey survey ->
@@ -112,10 +112,8 @@ final class Owner implements AutoCloseable {
         }
         spend(Activity.BATCHES);
         long restNanos;
-        if (rounds != null && !rounds.isRunning() && phase == Order.Phase.EXPAND) {
-            rounds.begin(session.nanoTime());
-        }
-        if (rounds != null && rounds.isRunning()) {
+        if (rounds != null && rounds.isActive()) {
+            rounds.beginIfDue(session.nanoTime());
             restNanos = keepInStep(rounds, exchange);
         } else {
             boolean busy = work(exchange);
@@ -124,6 +122,13 @@ final class Owner implements AutoCloseable {
         }
         spend(restNanos == 0 ? Activity.BATCHES : Activity.WAITING);
         return restNanos;
+    }
+
+    private void enter(Order.Phase next) {
+        phase = next;
+        if (rounds != null) {
+            rounds.obey(next != Order.Phase.EXPAND);
+        }
     }
 
     /** Turns to another activity. */
@@ -140,12 +145,11 @@ final class Owner implements AutoCloseable {
 
     /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
     private long keepInStep(Rounds step, Exchange batches) {
-        boolean toldToHold = phase != Order.Phase.EXPAND;
         if (step.isExpanding()) {
             boolean more = shards.outgoingIsLarge() ? batches.pack() : expand();
             spend(Activity.BATCHES);
             if (!more || step.isOverdue(session.nanoTime())) {
-                step.endExpanding(toldToHold, session.nanoTime());
+                step.endExpanding(session.nanoTime());
             }
             return 0;
         }
@@ -154,7 +158,7 @@ final class Owner implements AutoCloseable {
             return 0;
         }
         if (restNanos == 0) {
-            step.end(toldToHold, session.nanoTime());
+            step.end(session.nanoTime());
         }
         return restNanos;
     }
@@ -179,7 +183,7 @@ final class Owner implements AutoCloseable {
         }
         return switch (phase) {
             case HOLD -> shards.settle();
-            case EXPAND -> expand();
+            case EXPAND -> rounds == null && expand();
             case COUNT -> !counted && owning && count();
         };
     }
@@ -213,7 +217,7 @@ final class Owner implements AutoCloseable {
         }
         boolean unsettled = shards.hasOutgoing()
                 || !shards.settled()
-                || (rounds != null && rounds.isRunning() && phase != Order.Phase.EXPAND)
+                || (rounds != null && rounds.isActive() && phase != Order.Phase.EXPAND)
                 || (reader != null && !reader.finished())
                 || (writer != null && writer.holding());
         Status status = new Status(
@@ -252,7 +256,7 @@ final class Owner implements AutoCloseable {
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {
-        phase = Order.Phase.HOLD;
+        enter(Order.Phase.HOLD);
         if (shards instanceof BackwardShards backward) {
             backward.obey(orders);
             if (!orders.getLast().needsBatches()) {

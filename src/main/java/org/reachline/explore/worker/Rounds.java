@@ -19,6 +19,10 @@ import org.reachline.shard.Shards;
  * <p>Two things would cost the whole group what they cost one owner. A pause of one holds all up, so all collect their
  * garbage in the same round. And states that get a round ahead stay ahead, so that each later marking is expanded once for
  * them and once for the rest. So a round's batches wait for that round, and all owners hold after the same one.
+ *
+ * <p>The order to hold reaches the owners in different rounds, but all get the same orders in the same sequence. So each
+ * counts them, and a summary has the highest count. An owner begins the next round once it has been told to go on after that
+ * many. No owner then waits in a round that the others do not begin.
  */
 final class Rounds {
     /** No owner expands for longer in one round, since its mail and any cut wait meanwhile. */
@@ -45,6 +49,12 @@ final class Rounds {
     private RoundSummary summary = RoundSummary.NONE;
     private RoundSummary lastSummary = RoundSummary.NONE;
     private boolean running;
+    private boolean toldToHold = true;
+    private int holds;
+
+    /** How often it had been told to hold when it was last told to go on. */
+    private int endedHolds = -1;
+
     private int round = 1;
     private int stage;
     private long sinceNanos;
@@ -75,9 +85,16 @@ final class Rounds {
         }
     }
 
-    /** Whether a round has begun and not ended. */
-    boolean isRunning() {
-        return running;
+    /** Takes an order to search or to hold. Repeating one changes nothing. */
+    void obey(boolean hold) {
+        holds += hold && !toldToHold ? 1 : 0;
+        endedHolds = hold ? endedHolds : holds;
+        toldToHold = hold;
+    }
+
+    /** Whether a round is running, or the next is due. */
+    boolean isActive() {
+        return running || endedHolds >= lastSummary.holds();
     }
 
     boolean isExpanding() {
@@ -88,8 +105,11 @@ final class Rounds {
         return nowNanos - sinceNanos >= LONGEST_WORK_NANOS;
     }
 
-    /** No round is running. */
-    void begin(long nowNanos) {
+    /** Begins the next round, if that is due. */
+    void beginIfDue(long nowNanos) {
+        if (running || !isActive()) {
+            return;
+        }
         if (lastSummary.collect()) {
             shards.collectGarbage();
         }
@@ -100,8 +120,8 @@ final class Rounds {
     }
 
     /** Sends what there is credit for. What is left goes in a later round. */
-    void endExpanding(boolean toldToHold, long nowNanos) {
-        summary = summary.and(new RoundSummary(shards.roundWork(), shards.hasMuchGarbage(), toldToHold));
+    void endExpanding(long nowNanos) {
+        summary = summary.and(new RoundSummary(shards.roundWork(), shards.hasMuchGarbage(), holds));
         while (exchange.pack()) {
             // Each call packs some.
         }
@@ -120,15 +140,13 @@ final class Rounds {
         return 0;
     }
 
-    /** The round's batches have been taken in. The next begins unless this owner and the summary both say to hold. */
-    void end(boolean toldToHold, long nowNanos) {
+    /** The round's batches have been taken in. */
+    void end(long nowNanos) {
         lastSummary = summary;
         summary = RoundSummary.NONE;
         round++;
         running = false;
-        if (!toldToHold || !lastSummary.hold()) {
-            begin(nowNanos);
-        }
+        beginIfDue(nowNanos);
         List<Message.Bundle> waiting = ahead;
         ahead = new ArrayList<>();
         waiting.forEach(this::accept);

@@ -1,7 +1,9 @@
 package org.reachline.explore.simulation;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -53,6 +55,9 @@ final class Coverage {
     /** The workers on other nodes that were asked to join, by their encoding. */
     final Multiset<ByteBuffer> joined = HashMultiset.create();
 
+    /** By epoch and owner: the last round in which it sent to another node. */
+    final Table<Integer, Integer, Integer> lastRounds = HashBasedTable.create();
+
     int spilledFiles;
     private final Simulation world;
     private final Set<List<Long>> called = new HashSet<>();
@@ -79,6 +84,9 @@ final class Coverage {
                     Feature.WIDENED_TIMED,
                     isTimed() && !report.status().notesOf(Note.Outgrown.class).isEmpty());
         } else if (envelope.message() instanceof Message.Bundle bundle) {
+            if (bundle.stageEnd() != null) {
+                lastRounds.put(bundle.epoch(), bundle.stageEnd().owner(), bundle.round());
+            }
             if (isTimed() && bundle.stageEnd() != null && !bundle.batches().isEmpty()) {
                 inRounds.add(envelope.attempt());
             }

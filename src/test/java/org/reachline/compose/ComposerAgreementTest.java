@@ -10,7 +10,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.generate.family.Family;
+import org.reachline.generate.line.LineText;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.model.Rules;
 import org.reachline.task.MemoryPool;
@@ -90,6 +93,13 @@ class ComposerAgreementTest {
                 })
                 .count();
         assertThat(large).isGreaterThan(SEEDS / 4);
+    }
+
+    /** Random tasks are too small for phases to mix over many passes. */
+    @ParameterizedTest
+    @EnumSource
+    void answersSmallPlantsLikePlainExploration(Family family) {
+        assertAgrees(Task.of(Models.parse(LineText.alone(family.design("Line", 5e3, 2)))), family.label());
     }
 
     /** Only two starters at once could trigger {@code j}, and only through it could {@code b} force {@code x}. */

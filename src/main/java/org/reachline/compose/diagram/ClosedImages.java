@@ -2,7 +2,10 @@ package org.reachline.compose.diagram;
 
 /**
  * Takes images whose every node is closed under its {@link Scope} as soon as it is made. Under {@link Scope#NONE} they are
- * plain images. A result depends on the scope that it is closed under, and not on the one that its set was.
+ * plain images.
+ *
+ * <p>The image of a union is the union of the images. So a closed set may also be handed over in parts, which need not be
+ * closed themselves: their images are closed once they are united.
  */
 final class ClosedImages {
     private final Forest forest;
@@ -20,7 +23,8 @@ final class ClosedImages {
             return set;
         }
         int operation = identity ? closing : relation.operations + Relation.IMAGE;
-        int known = forest.cache.get(operation, set, to.number);
+        int scopes = to.numberAfter(from, forest.cache);
+        int known = forest.cache.get(operation, set, scopes);
         if (known != ResultCache.MISSING) {
             return known;
         }
@@ -37,7 +41,7 @@ final class ClosedImages {
                 add(result, arc.target, follow(arc, nodes.child(edge), from.below(value), to), to);
             }
         }
-        return forest.cache.put(operation, set, to.number, finish(result, to));
+        return forest.cache.put(operation, set, scopes, finish(result, to));
     }
 
     /**
@@ -51,12 +55,12 @@ final class ClosedImages {
         return image(child, arc.below, childScope, nodeScope.below(arc.target));
     }
 
-    /** Applies a scope's moves to one value of a node under construction, and queues the values that grow. */
-    void fire(NodeBuilder result, int value, Scope scope) {
+    /** Applies a scope's moves to a set below one value of a node under construction, and queues the values that grow. */
+    void fire(NodeBuilder result, int value, int set, Scope scope) {
         if (scope.moves != null) {
             forest.meter.spend(1);
             for (Arc arc = scope.moves.arcs(value); arc != Arc.END; arc = arc.next) {
-                add(result, arc.target, follow(arc, result.child(value), scope.below(value), scope), scope);
+                add(result, arc.target, follow(arc, set, scope.below(value), scope), scope);
             }
         }
     }
@@ -71,7 +75,7 @@ final class ClosedImages {
     /** Fires the queued values until none grows, and returns the node. */
     private int finish(NodeBuilder result, Scope scope) {
         for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
-            fire(result, value, scope);
+            fire(result, value, result.child(value), scope);
         }
         return forest.finish(result);
     }

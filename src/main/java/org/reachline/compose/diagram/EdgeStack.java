@@ -20,8 +20,9 @@ final class EdgeStack {
         return base;
     }
 
-    void clear() {
-        size = 0;
+    /** Frees all room from {@code base} on. */
+    void drop(int base) {
+        size = base;
     }
 
     /** Writes an edge at {@code top}, and returns where the next one goes. */

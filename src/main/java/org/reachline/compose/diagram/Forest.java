@@ -127,6 +127,30 @@ public final class Forest {
         return right == EMPTY ? left : filter(difference, left, right);
     }
 
+    /** Returns the union of two sets and what the second adds to the first, packed for {@link #whole} and {@link #added}. */
+    long absorb(int known, int more) {
+        if (known == more || more == EMPTY) {
+            return pair(known, EMPTY);
+        }
+        if (known == EMPTY) {
+            return pair(more, more);
+        }
+        long result = cache.getPair(known, more);
+        if (result == ResultCache.MISSING) {
+            result = absorbEdges(known, more);
+            cache.putPair(known, more, result);
+        }
+        return result;
+    }
+
+    static int whole(long absorbed) {
+        return (int) (absorbed >>> Integer.SIZE);
+    }
+
+    static int added(long absorbed) {
+        return (int) absorbed;
+    }
+
     /** Drops the sets that no root holds, if that is worth the time. */
     public void tidy() {
         long bytes = nodes.usedBytes();
@@ -155,7 +179,7 @@ public final class Forest {
         } catch (Meter.WorkLimitReached _) {
             unfinished().forEach(NodeBuilder::clear);
             openBuilders = 0;
-            stack.clear();
+            stack.drop(0);
         } finally {
             meter.limitWork(Long.MAX_VALUE);
         }
@@ -209,11 +233,54 @@ public final class Forest {
             }
             top = stack.put(top, Math.min(leftValue, rightValue), child);
         }
-        // Near a fixed point most unions add nothing, and comparing is cheaper than a look-up among all nodes.
-        int result = stack.popIfEqual(base, top, nodes, left)
-                ? left
-                : stack.popIfEqual(base, top, nodes, right) ? right : stack.pop(base, top, nodes);
+        // Near a fixed point most unions add nothing.
+        int result = stack.popIfEqual(base, top, nodes, left) ? left : pop(base, top, right);
         return cache.put(union, left, right, result);
+    }
+
+    private long absorbEdges(int known, int more) {
+        Nodes all = nodes;
+        int edge = Nodes.first(known);
+        int end = all.end(known);
+        meter.spend(all.width(known) + all.width(more));
+        int wholeBase = stack.push(all.width(known) + all.width(more));
+        int addedBase = stack.push(all.width(more));
+        int wholeTop = wholeBase;
+        int addedTop = addedBase;
+        for (int moreEdge = Nodes.first(more), moreEnd = all.end(more); moreEdge < moreEnd; moreEdge += 2) {
+            int value = all.value(moreEdge);
+            for (; edge < end && all.value(edge) < value; edge += 2) {
+                wholeTop = stack.put(wholeTop, all.value(edge), all.child(edge));
+            }
+            int child = EMPTY;
+            if (edge < end && all.value(edge) == value) {
+                child = all.child(edge);
+                edge += 2;
+            }
+            long grown = absorb(child, all.child(moreEdge));
+            wholeTop = stack.put(wholeTop, value, whole(grown));
+            if (added(grown) != EMPTY) {
+                addedTop = stack.put(addedTop, value, added(grown));
+            }
+        }
+        if (addedTop == addedBase) {
+            stack.drop(wholeBase);
+            return pair(known, EMPTY);
+        }
+        for (; edge < end; edge += 2) {
+            wholeTop = stack.put(wholeTop, all.value(edge), all.child(edge));
+        }
+        int added = pop(addedBase, addedTop, more);
+        return pair(pop(wholeBase, wholeTop, more), added);
+    }
+
+    /** Makes the node of the topmost edges. Comparing them with a likely node is cheaper than a look-up among all nodes. */
+    private int pop(int base, int top, int likely) {
+        return stack.popIfEqual(base, top, nodes, likely) ? likely : stack.pop(base, top, nodes);
+    }
+
+    private static long pair(int whole, int added) {
+        return (long) whole << Integer.SIZE | added;
     }
 
     private int filter(int operation, int left, int right) {
@@ -240,7 +307,7 @@ public final class Forest {
                 top = stack.put(top, value, child);
             }
         }
-        return cache.put(operation, left, right, stack.pop(base, top, nodes));
+        return cache.put(operation, left, right, pop(base, top, left));
     }
 
     private int rescue(Nodes old, int node) {

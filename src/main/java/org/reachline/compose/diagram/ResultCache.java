@@ -52,6 +52,15 @@ final class ResultCache {
         store(key(operation, node), 0, result);
     }
 
+    /** Looks up the one operation on two nodes whose result is a long. Its keys are negative, unlike all others. */
+    long getPair(int node, int other) {
+        return getLong(~other, node);
+    }
+
+    void putPair(int node, int other, long result) {
+        putLong(~other, node, result);
+    }
+
     void clear() {
         Arrays.fill(entries, 0);
         insertions = 0;

@@ -1,5 +1,7 @@
 package org.reachline.compose.diagram;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +24,7 @@ final class Scope {
 
     private final List<Relation> members;
     private final Function<List<Relation>, Scope> nextLevel;
+    private final Int2IntMap pairNumbers = new Int2IntOpenHashMap(1);
     private @Nullable Scope[] below = {};
 
     /** {@code nextLevel} gives the scope of the next level down that inherits some relations. */
@@ -35,6 +38,24 @@ final class Scope {
     /** Whether {@link #below} can answer without asking any relation about this value. */
     boolean knows(int value) {
         return moves == null || (value < below.length && below[value] != null);
+    }
+
+    boolean canMove(int value) {
+        return moves != null && moves.arcs(value) != Arc.END;
+    }
+
+    /** Names the passage from a scope of the same level to this one in the result cache. */
+    int numberAfter(Scope source, ResultCache cache) {
+        // Nothing is ever added on the way to NONE, so the source does not matter.
+        if (source == this || this == NONE) {
+            return number;
+        }
+        int pair = pairNumbers.get(source.number);
+        if (pair == 0) {
+            pair = cache.newOperations(1);
+            pairNumbers.put(source.number, pair);
+        }
+        return pair;
     }
 
     /** Returns the scope of this value's child. */

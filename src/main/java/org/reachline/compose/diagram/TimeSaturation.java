@@ -7,6 +7,8 @@ package org.reachline.compose.diagram;
  * larger than the final one. But wherever the tick leaves the upper levels as they are, it is a relation of the lower
  * ones alone, and those are closed under it first, for all time at once. So the lower levels soon hold every mix of
  * their phases, which is a small diagram that ticking no longer changes.
+ *
+ * <p>Only what is new below a value is ticked and fired. Phases mix slowly, so most passes add little to large sets.
  */
 public final class TimeSaturation {
     private final Forest forest;
@@ -50,25 +52,58 @@ public final class TimeSaturation {
                 result.enqueue(value);
             }
         }
-        try (Forest.Root key = forest.hold(set)) {
+        try (Forest.Root key = forest.hold(set);
+                Forest.Root fresh = forest.hold(Forest.EMPTY)) {
             for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
-                propagate(value, result, done, tick.arcs(value), scope);
-                forest.tidy();
+                forest.meter.spend(1);
+                boolean resting = rests(tick, value);
+                if (resting) {
+                    Relation below = tick.arcs(value).below;
+                    result.replace(value, close(result.child(value), done.child(value), below, scope.below(value)));
+                }
+                if (!resting || scope.canMove(value)) {
+                    fresh.set(forest.difference(result.child(value), done.child(value)));
+                }
+                done.replace(value, result.child(value));
+                propagate(value, fresh, result, done, tick, scope);
             }
             forest.finish(done);
             return forest.cache.put(operation, key.get(), scope.number, forest.finish(result));
         }
     }
 
-    private void propagate(int value, NodeBuilder result, NodeBuilder done, Arc tick, Scope scope) {
-        forest.meter.spend(1);
-        if (tick != Arc.END && tick.target == value) {
-            result.replace(value, close(result.child(value), done.child(value), tick.below, scope.below(value)));
-        } else if (tick != Arc.END
-                && result.add(tick.target, steps.follow(tick, result.child(value), scope.below(value), scope))) {
-            result.enqueue(tick.target);
+    /**
+     * Follows what is fresh below a value to the end of that value's wait, and leaves {@code fresh} empty. Whatever the wait
+     * leads to has then gathered all of it before its own turn comes.
+     *
+     * @param done for each value, the part of its child that has been ticked and fired, or is in {@code fresh}
+     */
+    private void propagate(
+            int first, Forest.Root fresh, NodeBuilder result, NodeBuilder done, Relation tick, Scope scope) {
+        for (int value = first; fresh.get() != Forest.EMPTY; value = tick.arcs(value).target) {
+            steps.fire(result, value, fresh.get(), scope);
+            Arc wait = tick.arcs(value);
+            int next = wait.target;
+            int later = wait == Arc.END || next == value
+                    ? Forest.EMPTY
+                    : steps.follow(wait, fresh.get(), scope.below(value), scope);
+            if (later == Forest.EMPTY || rests(tick, next) || result.child(next) != done.child(next)) {
+                fresh.set(Forest.EMPTY);
+                if (result.add(next, later)) {
+                    result.enqueue(next);
+                }
+            } else {
+                long grown = forest.absorb(result.child(next), later);
+                fresh.set(Forest.added(grown));
+                result.replace(next, Forest.whole(grown));
+                done.replace(next, Forest.whole(grown));
+            }
+            forest.tidy();
         }
-        done.replace(value, result.child(value));
-        steps.fire(result, value, scope);
+    }
+
+    private static boolean rests(Relation tick, int value) {
+        Arc wait = tick.arcs(value);
+        return wait != Arc.END && wait.target == value;
     }
 }

@@ -78,6 +78,42 @@ from 6.0 to 9.2 s. Also asking for an eighth of the work took it to 15 s, and a 
 Rebalancing whenever it promised 15% moved shards every 1 to 3 s, for 0.2 to 0.6 s each, and the new owners had to compute their
 images again. Never rebalancing left a slow machine to set the pace. Moves are now further apart as the search grows older.
 
+## Pausing together
+
+A log of every owner's rounds showed two losses that the averages hid. Owners collected their diagrams at different times, and each
+collection held up the whole group: 3 to 9 s of a search. And owners that were told to hold stopped in different rounds. States that got a
+round ahead stayed ahead, so the largest pallet loop had 1.2e8 to 1.4e8 visits, where one owner has 1.0e8.
+
+Now the summary of a round decides both for all. That loop went from 51 s to 36 to 40 s on 16 machines, with 9.9e7 visits. A transfer line of 1.9e9
+states does a fifth less work, in the same 36 s.
+
+My first version (f2b468a) let an owner hold only if the summary said so *and* it had been told itself. One that the order reached late began
+a round alone, and waited 5 s a hop. On machines whose hosts were busy, that made runs of 54, 73 and 86 s. Owners now count the orders, and
+`HoldingTest` fails without that.
+
+## Where the rest goes
+
+The same loop on 16 machines, 38 s in all, in about 1,050 rounds:
+
+| | Seconds |
+|---|---|
+| The mean owner's processor time, 38% of it for batches | 12 |
+| More for the busiest owner of each round | 5 |
+| Links and the host taking the core from it | 6 |
+| Round trips. Half of the rounds are nearly empty. | 7 |
+| The start on one owner, checkpoints and moves | 7 |
+
+No one of these is large, and no setting moved the sum. One run each, against 38 s, where equal runs differ by 2 s:
+
+| Setting | Seconds |
+|---|---|
+| No compression: 3.8 GB for 1.7 | 37 |
+| Each round's markings sorted by group | 37 |
+| One hop, with 15 links an owner | 39 |
+| Groups cut to a quarter of an owner's part | over 44 |
+| Moves 0.15 of the search's age apart, for 0.4, and owners down to a quarter of the mean speed | 39 |
+| Moves 0.8 of it apart | 38 |
+
 ## Wrong guesses
 
 - I took messages for the limit, and built the hops first. On 10 machines the slowest owner of each round adds up to 26 s of expanding and

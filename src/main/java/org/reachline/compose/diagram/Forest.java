@@ -143,6 +143,10 @@ public final class Forest {
         return result;
     }
 
+    static long pair(int whole, int added) {
+        return (long) whole << Integer.SIZE | added;
+    }
+
     static int whole(long absorbed) {
         return (int) (absorbed >>> Integer.SIZE);
     }
@@ -277,10 +281,6 @@ public final class Forest {
     /** Makes the node of the topmost edges. Comparing them with a likely node is cheaper than a look-up among all nodes. */
     private int pop(int base, int top, int likely) {
         return stack.popIfEqual(base, top, nodes, likely) ? likely : stack.pop(base, top, nodes);
-    }
-
-    private static long pair(int whole, int added) {
-        return (long) whole << Integer.SIZE | added;
     }
 
     private int filter(int operation, int left, int right) {

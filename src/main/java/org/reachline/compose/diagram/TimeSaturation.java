@@ -1,5 +1,8 @@
 package org.reachline.compose.diagram;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Closes sets under steps and under a tick, which spans all levels and so defeats plain saturation.
  *
@@ -8,12 +11,13 @@ package org.reachline.compose.diagram;
  * ones alone, and those are closed under it first, for all time at once. So the lower levels soon hold every mix of
  * their phases, which is a small diagram that ticking no longer changes.
  *
- * <p>Only what is new below a value is ticked and fired. Phases mix slowly, so most passes add little to large sets.
+ * <p>When the set below a value has grown, only its {@link Frontier} is ticked and fired again.
  */
 public final class TimeSaturation {
     private final Forest forest;
     private final ClosedImages steps;
     private final Scope top;
+    private final List<Frontier> frontiers = new ArrayList<>();
 
     public TimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
@@ -29,10 +33,10 @@ public final class TimeSaturation {
      * @param tick has at most one arc for each value, and reaches the identity only below the last level
      */
     public int close(int set, int closedPart, Relation tick) {
-        return close(set, closedPart, tick, top);
+        return close(set, closedPart, tick, top, 0);
     }
 
-    private int close(int set, int closedPart, Relation tick, Scope scope) {
+    private int close(int set, int closedPart, Relation tick, Scope scope, int level) {
         if (set == closedPart || tick == Relation.IDENTITY) {
             return set;
         }
@@ -41,6 +45,10 @@ public final class TimeSaturation {
         if (known != ResultCache.MISSING) {
             return known;
         }
+        if (level == frontiers.size()) {
+            frontiers.add(new Frontier(forest));
+        }
+        Frontier frontier = frontiers.get(level);
         NodeBuilder result = forest.open();
         NodeBuilder done = forest.open();
         Nodes nodes = forest.nodes;
@@ -59,13 +67,14 @@ public final class TimeSaturation {
                 boolean resting = rests(tick, value);
                 if (resting) {
                     Relation below = tick.arcs(value).below;
-                    result.replace(value, close(result.child(value), done.child(value), below, scope.below(value)));
+                    result.replace(
+                            value, close(result.child(value), done.child(value), below, scope.below(value), level + 1));
                 }
                 if (!resting || scope.canMove(value)) {
-                    fresh.set(forest.difference(result.child(value), done.child(value)));
+                    fresh.set(frontier.of(result.child(value), done.child(value)));
                 }
                 done.replace(value, result.child(value));
-                propagate(value, fresh, result, done, tick, scope);
+                propagate(value, fresh, result, done, tick, scope, frontier);
             }
             forest.finish(done);
             return forest.cache.put(operation, key.get(), scope.number, forest.finish(result));
@@ -79,7 +88,13 @@ public final class TimeSaturation {
      * @param done for each value, the part of its child that has been ticked and fired, or is in {@code fresh}
      */
     private void propagate(
-            int first, Forest.Root fresh, NodeBuilder result, NodeBuilder done, Relation tick, Scope scope) {
+            int first,
+            Forest.Root fresh,
+            NodeBuilder result,
+            NodeBuilder done,
+            Relation tick,
+            Scope scope,
+            Frontier frontier) {
         for (int value = first; fresh.get() != Forest.EMPTY; value = tick.arcs(value).target) {
             steps.fire(result, value, fresh.get(), scope);
             Arc wait = tick.arcs(value);
@@ -93,7 +108,7 @@ public final class TimeSaturation {
                     result.enqueue(next);
                 }
             } else {
-                long grown = forest.absorb(result.child(next), later);
+                long grown = frontier.absorb(result.child(next), later);
                 fresh.set(Forest.added(grown));
                 result.replace(next, Forest.whole(grown));
                 done.replace(next, Forest.whole(grown));

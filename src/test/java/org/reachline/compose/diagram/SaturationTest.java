@@ -88,15 +88,13 @@ class SaturationTest {
     }
 
     private Relation randomTick(int level) {
-        return level == LEVELS
-                ? Relation.IDENTITY
-                : table(1, List.of(randomTick(level + 1), randomTick(level + 1)));
+        return level == LEVELS ? Relation.IDENTITY : table(1, List.of(randomTick(level + 1), randomTick(level + 1)));
     }
 
-    /** Gives about one value in {@code rarity} an arc, which leaves it alone half of the time. */
+    /** Gives fewer values an arc the greater {@code rarity} is. An arc leaves its value alone half of the time. */
     private Relation table(int rarity, List<Relation> below) {
         List<Arc> arcs = IntStream.range(0, VALUES)
-                .mapToObj(value -> random.nextInt(rarity) > 0 || random.nextInt(VALUES) == 0
+                .mapToObj(value -> random.nextInt(rarity + 1) >= 2 || random.nextInt(4 * VALUES) == 0
                         ? Arc.END
                         : Arc.to(
                                 random.nextBoolean() ? value : random.nextInt(VALUES),

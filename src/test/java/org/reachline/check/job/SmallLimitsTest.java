@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.canonical.CanonicalTask;
@@ -23,6 +26,7 @@ import org.reachline.shard.Portions;
 import org.reachline.shard.Sighting;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -106,10 +110,12 @@ final class SmallLimitsTest {
         }
     }
 
-    /** Seeks an outcome's paths once more, with a few moves, and with anything from no memory to enough. */
+    /** Seeks the paths to an outcome's sighted goals once more, with a few moves, and with anything from no memory to enough. */
     private Outcome tracedAgain(Task task, Outcome outcome, Random random) {
         Interpreter interpreter = new Interpreter(task.model());
-        List<Sighting> sightings = outcome.witnesses().stream()
+        Map<Boolean, List<Witness>> timeLocks = outcome.witnesses().stream()
+                .collect(Collectors.partitioningBy(witness -> witness.goal().kind() == Goal.Kind.TIME_LOCK));
+        List<Sighting> sightings = timeLocks.get(false).stream()
                 .map(witness -> new Sighting(
                         witness.goal(),
                         interpreter
@@ -124,7 +130,9 @@ final class SmallLimitsTest {
                 tooLong.addAndGet(witness.path() == Witness.Path.TOO_LONG ? 1 : 0);
                 notFound.addAndGet(witness.path() == Witness.Path.NOT_FOUND ? 1 : 0);
             }
-            return new Outcome(true, outcome.shares(), tracer.witnesses(), outcome.work());
+            List<Witness> witnesses = Stream.concat(tracer.witnesses().stream(), timeLocks.get(true).stream())
+                    .toList();
+            return new Outcome(true, outcome.shares(), witnesses, outcome.work(), List.of(), outcome.knowsTimeLocks());
         }
     }
 }

@@ -11,12 +11,14 @@ final class Reachability {
     private final Forest forest;
     private final List<Forest.Root> entered;
     private final List<Forest.Root> moments;
+    private final List<Forest.Root> states;
 
     Reachability(SymbolicTask task) {
         this.task = task;
         forest = task.forest;
         entered = task.holdEach(task::start);
         moments = task.holdEach(_ -> Forest.EMPTY);
+        states = task.holdEach(_ -> Forest.EMPTY);
     }
 
     int entered(Mode mode) {
@@ -27,13 +29,18 @@ final class Reachability {
         return moments.get(mode.index()).get();
     }
 
-    /** Returns the moments that are states of the graph, and not only passed while waiting. */
+    /** Returns the moments that are states of the graph, and not only passed while waiting. Call it after {@link #run}. */
     int states(Mode mode) {
-        return mode.dynamics().timed()
-                ? forest.union(
-                        entered(mode),
-                        task.images.image(moments(mode), mode.dynamics().step()))
-                : moments(mode);
+        if (!mode.dynamics().timed()) {
+            return moments(mode);
+        }
+        Forest.Root known = states.get(mode.index());
+        if (known.get() == Forest.EMPTY) {
+            known.set(forest.union(
+                    entered(mode),
+                    task.images.image(moments(mode), mode.dynamics().step())));
+        }
+        return known.get();
     }
 
     /** Returns a number of moments that the task has at least. It may be called from within {@link #run}. */

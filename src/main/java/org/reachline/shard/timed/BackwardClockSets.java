@@ -63,11 +63,14 @@ final class BackwardClockSets implements BackwardShards {
     private final MarkingLinker linker;
     private final BackwardMail mail;
     private @Nullable BackwardPass pass;
-    /** The pass before, until its result is made. */
-    private @Nullable BackwardPass ending;
+    /** The earlier passes whose results are yet to be made. Another owner may end a search for a path at any time. */
+    private final Queue<BackwardPass> ending = new ArrayDeque<>();
 
     private int passSet;
+
+    /** Whether the pass is to go on once the sweeps are done. */
     private boolean passing;
+
     private boolean inRounds;
     private int swept;
 
@@ -204,22 +207,19 @@ final class BackwardClockSets implements BackwardShards {
         if (inRounds) {
             next.beginRound();
         }
-        sweep(next::begin, () -> passing = true);
+        passing = true;
+        sweep(next::begin, () -> {});
     }
 
     private void endPass() {
         BackwardPass last = pass;
         if (last != null) {
-            ending = last;
+            ending.add(last);
             if (!(last instanceof PathPass)) {
                 fill(passSet, last::result);
             }
-            then(() -> {
-                last.free();
-                ending = null;
-            });
+            then(() -> ending.remove().free());
             pass = null;
-            passing = false;
         }
     }
 
@@ -312,7 +312,8 @@ final class BackwardClockSets implements BackwardShards {
         for (int[] column : Iterables.concat(List.of(markings.visited.cells), sets.values())) {
             Arrays.setAll(column, marking -> keep.applyAsInt(column[marking]));
         }
-        Stream.of(pass, ending, mail).filter(Objects::nonNull).forEach(holder -> holder.update(keep));
+        ending.forEach(earlier -> earlier.update(keep));
+        Stream.of(pass, mail).filter(Objects::nonNull).forEach(holder -> holder.update(keep));
     }
 
     @Override

@@ -17,6 +17,8 @@ import org.reachline.model.StateFormula;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.GoalSearch;
 import org.reachline.shard.BackwardShards;
+import org.reachline.shard.Portions;
+import org.reachline.shard.SetOrder;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.timed.ClockSetSpace;
@@ -34,7 +36,7 @@ import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 
-/** Drives one real owner without the protocol, which the simulation covers. */
+/** Drives real owners without the protocol, which the simulation covers. */
 class OwnedSetsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 400);
 
@@ -46,8 +48,8 @@ class OwnedSetsTest {
                     ? RandomModels.task(seed)
                     : DenseModels.sampleOfWholeLanguage(seed).task();
             Outcome expected = PlainExplorer.explore(task);
-            try (BackwardShards owner = counted(task)) {
-                GoalSearch search = new GoalSearch(task, setsOf(task, owner));
+            try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
+                GoalSearch search = new GoalSearch(task, owners.sets);
                 List<Witness> witnesses = new ArrayList<>(search.timeLocks(
                         IntStream.range(0, expected.shares().size()).boxed().toList()));
                 expected.witnesses().forEach(plain -> witnesses.add(search.witness(plain.goal())));
@@ -75,28 +77,64 @@ class OwnedSetsTest {
                 model.configurations().getFirst().invariants().getFirst().formula()));
         Task task =
                 new Task(model, List.of(0), false, List.of(new Claim.LeadsTo(waiting, StateFormula.not(waiting), 1)));
-        try (BackwardShards owner = counted(task)) {
-            Verdict verdict = ClaimJudge.judge(task, setsOf(task, owner)).getFirst();
+        try (Owners owners = new Owners(task, 1)) {
+            Verdict verdict = ClaimJudge.judge(task, owners.sets).getFirst();
 
             assertThat(verdict.value()).isEqualTo(2L * timer);
             assertThat(verdict.trace().moves()).extracting(Move::delay).containsExactly(2L, timer - 2L, (long) timer);
         }
     }
 
-    private static BackwardShards counted(Task task) {
-        Shards shards = new ClockSetSpace(task).newShards(new byte[MarkingCodec.WIDEST], new MemoryPool(1 << 28), 1);
-        ShardMap map = ShardMap.even(new byte[0], 1);
-        shards.assign(map, 0);
-        shards.addEntries();
-        while (shards.expand()) {}
-        return shards.turnBackward(map, 0);
-    }
+    /**
+     * An owner works only while those before it cannot. So a path may be found before the last has begun its part of that
+     * search, or ended the one before.
+     */
+    private static final class Owners implements AutoCloseable {
+        final OwnedSets sets;
+        private final List<BackwardShards> owners = new ArrayList<>();
 
-    private static OwnedSets setsOf(Task task, BackwardShards owner) {
-        return new OwnedSets(task.model(), orders -> {
-            owner.obey(orders);
-            while (owner.expand()) {}
-            return owner.takeAnswers();
-        });
+        Owners(Task task, int count) {
+            ClockSetSpace space = new ClockSetSpace(task, new Portions(16, 1 << 10));
+            ShardMap map = ShardMap.even(new byte[0], count);
+            List<Shards> forward = new ArrayList<>();
+            for (int self = 0; self < count; self++) {
+                forward.add(space.newShards(new byte[MarkingCodec.WIDEST], new MemoryPool(1 << 28), self + 1));
+                forward.getLast().assign(map, self);
+            }
+            forward.getFirst().addEntries();
+            while (deliver(forward) || forward.stream().anyMatch(Shards::expand)) {}
+            forward.forEach(shards -> owners.add(shards.turnBackward(map, owners.size())));
+            sets = new OwnedSets(task.model(), this::run);
+        }
+
+        private List<SetOrder.Answer> run(List<SetOrder> orders) {
+            owners.forEach(owner -> owner.obey(orders));
+            List<SetOrder.Answer> answers = new ArrayList<>();
+            boolean more;
+            do {
+                more = owners.stream().anyMatch(Shards::expand);
+                if (deliver(owners)) {
+                    assertThat(orders.getLast()).matches(SetOrder::needsBatches, "may send batches");
+                }
+                owners.forEach(owner -> answers.addAll(owner.takeAnswers()));
+            } while (more && (answers.isEmpty() || !(orders.getLast() instanceof SetOrder.Seek)));
+            return answers;
+        }
+
+        private static boolean deliver(List<? extends Shards> all) {
+            boolean any = false;
+            for (Shards sender : all) {
+                while (sender.hasOutgoing()) {
+                    any = true;
+                    sender.drain((owner, batch) -> all.get(owner).absorb(batch));
+                }
+            }
+            return any;
+        }
+
+        @Override
+        public void close() {
+            owners.forEach(Shards::close);
+        }
     }
 }

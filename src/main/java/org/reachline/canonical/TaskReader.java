@@ -46,6 +46,7 @@ final class TaskReader {
         checkArgument(version == TaskWriter.FORMAT_VERSION, "a task of the unknown format %s", version);
         Rules rules = new Rules(TaskWriter.FIRINGS.get(in.readInt()), TaskWriter.TIMINGS.get(in.readInt()));
         boolean seeksStandstill = in.readFlag();
+        boolean seeksTimeLock = in.readFlag();
         List<Integer> entries = readIndexes();
         Model model = new Model(
                 in.readList(this::readConfiguration), in.readList(this::readSwitch), rules, entries.getFirst());
@@ -53,7 +54,7 @@ final class TaskReader {
         while (!in.atEnd()) {
             claims.add(ClaimFormat.read(in));
         }
-        return new Task(model, entries, seeksStandstill, claims);
+        return new Task(model, entries, seeksStandstill, seeksTimeLock, claims);
     }
 
     private Configuration readConfiguration() {

@@ -21,7 +21,7 @@ final class TaskWriter {
      * Changes whenever the bytes of a task or their meaning do, and whenever a wrong answer is corrected: results and
      * checkpoints are kept under these bytes.
      */
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
     static final int NOT = 0;
     static final int AND = 1;
@@ -43,6 +43,7 @@ final class TaskWriter {
                 .write(FIRINGS.indexOf(model.rules().firing()))
                 .write(TIMINGS.indexOf(model.rules().timing()))
                 .write(task.seeksStandstill())
+                .write(task.seeksTimeLock())
                 .writeList(sorted(task.entries(), order.configurations()))
                 .write(model.configurations().size());
         for (int index : order.configurations().originals()) {

@@ -30,6 +30,7 @@ final class ConstantTests {
                 new Model(configurations, model.switches(), model.rules(), model.initial()),
                 task.entries(),
                 task.seeksStandstill(),
+                task.seeksTimeLock(),
                 task.claims());
     }
 

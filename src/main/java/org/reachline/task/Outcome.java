@@ -10,7 +10,8 @@ import java.util.List;
  * stop at its first deadlock or violation, and did, is not {@code complete}: it has that witness and no shares.
  *
  * @param verdicts one for each of the task's claims, if the outcome is complete
- * @param knowsTimeLocks whether each configuration that has a time lock has its witness. Otherwise none has.
+ * @param knowsTimeLocks whether each configuration that has a time lock has its witness, if the task seeks
+ *     them. Otherwise none has.
  */
 public record Outcome(
         boolean complete,

@@ -9,12 +9,18 @@ import org.reachline.model.Model;
  * model lead {@link Switch#OUTSIDE}. Engines ignore names, locations and the model's initial configuration.
  *
  * @param seeksStandstill whether the answer must tell of a {@link Goal.Kind#STANDSTILL}
+ * @param seeksTimeLock the same for a {@link Goal.Kind#TIME_LOCK}
  * @param claims each needs a {@link Verdict}; a task that has any has one entry, and no switch that leads outside
  */
-public record Task(Model model, List<Integer> entries, boolean seeksStandstill, List<Claim> claims) {
+public record Task(
+        Model model, List<Integer> entries, boolean seeksStandstill, boolean seeksTimeLock, List<Claim> claims) {
     public Task {
         entries = List.copyOf(entries);
         claims = List.copyOf(claims);
+    }
+
+    public Task(Model model, List<Integer> entries, boolean seeksStandstill, List<Claim> claims) {
+        this(model, entries, seeksStandstill, true, claims);
     }
 
     public Task(Model model, List<Integer> entries, boolean seeksStandstill) {

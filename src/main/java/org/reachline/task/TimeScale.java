@@ -52,6 +52,7 @@ public record TimeScale(long unit) {
                 new Model(configurations, model.switches(), model.rules(), model.initial()),
                 task.entries(),
                 task.seeksStandstill(),
+                task.seeksTimeLock(),
                 task.claims().stream().map(this::shrink).toList());
     }
 

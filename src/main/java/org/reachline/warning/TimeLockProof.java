@@ -25,6 +25,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
 import org.reachline.task.Share;
+import org.reachline.task.Task;
 
 /**
  * Proves from its structure that a configuration with finitely many states has no time lock. Use once.
@@ -55,10 +56,10 @@ public final class TimeLockProof {
                 && !succeeds(model.configurations().get(configuration), model.rules(), share.neverFired());
     }
 
-    /** Returns the configurations for which it {@link #fails}, given the share of each. */
-    public static List<Integer> suspects(Model model, List<Share> shares) {
+    /** Returns the configurations in which a task must seek a time lock since it {@link #fails}, given the share of each. */
+    public static List<Integer> suspects(Task task, List<Share> shares) {
         return IntStream.range(0, shares.size())
-                .filter(index -> fails(model, index, shares.get(index)))
+                .filter(index -> task.seeksTimeLock() && fails(task.model(), index, shares.get(index)))
                 .boxed()
                 .toList();
     }

@@ -25,7 +25,7 @@ public final class Outcomes {
         assertThat(outcome.complete()).as(description).isTrue();
         assertThat(outcome.shares()).as(description).isEqualTo(expected.shares());
         assertThat(goals(outcome)).as(description).containsExactlyInAnyOrderElementsOf(goals(expected));
-        if (outcome.knowsTimeLocks()) {
+        if (outcome.knowsTimeLocks() && task.seeksTimeLock()) {
             assertThat(outcome.witnesses().stream().map(Witness::goal))
                     .as(description)
                     .filteredOn(goal -> goal.kind() == Goal.Kind.TIME_LOCK)

@@ -86,7 +86,13 @@ final class Agenda {
     }
 
     ModelPart cut(Set<Integer> entries) {
-        return ModelPart.cut(model, groups, entries, properties.seeksStandstill() ? this::isDeadEnd : null, claims);
+        return ModelPart.cut(
+                model,
+                groups,
+                entries,
+                properties.seeksStandstill() ? this::isDeadEnd : null,
+                properties::seeksTimeLock,
+                claims);
     }
 
     /** If that cannot be told, either answer serves as long as the entry is never entered. */

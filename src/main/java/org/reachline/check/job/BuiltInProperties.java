@@ -59,6 +59,10 @@ final class BuiltInProperties {
         return !rules.allows(Allowance.NO_STANDSTILL);
     }
 
+    boolean seeksTimeLock(int configuration) {
+        return !allows(Allowance.NO_TIME_LOCK, configuration);
+    }
+
     /** Whether an engine may meet a goal that is no finding, so that it must not stop at its first. */
     boolean waivesGoals() {
         return rules.waivedIn().containsKey(Allowance.DEADLOCK)

@@ -35,9 +35,17 @@ import org.reachline.task.Witness;
  * @param switches the model's index of each switch of the task
  */
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
-    /** {@code deadEnds} is null unless standstills are sought. It accepts the exits' targets that can never move. */
+    /**
+     * @param deadEnds is null unless standstills are sought. It accepts the exits' targets that can never move.
+     * @param seeksTimeLock accepts the configurations in which a time lock is a finding
+     */
     static ModelPart cut(
-            Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds, List<Claim> claims) {
+            Model model,
+            KeepGroups groups,
+            Set<Integer> entries,
+            @Nullable IntPredicate deadEnds,
+            IntPredicate seeksTimeLock,
+            List<Claim> claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -57,6 +65,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 cut,
                 entries.stream().map(positions::get).toList(),
                 deadEnds != null,
+                configurations.stream().anyMatch(seeksTimeLock::test),
                 claims.stream().map(claim -> claim.select(configurations)).toList());
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }

@@ -28,7 +28,11 @@ record Dynamics(byte[] bytes, Numbering numbering, List<byte[]> claims) {
         List<Switch> relevant =
                 Arrays.stream(indexes).mapToObj(model.switches()::get).toList();
         CanonicalTask canonical = CanonicalTask.of(new Task(
-                new Model(nets, relevant, model.rules(), model.initial()), task.entries(), task.seeksStandstill()));
+                new Model(nets, relevant, model.rules(), model.initial()),
+                task.entries(),
+                task.seeksStandstill(),
+                task.seeksTimeLock(),
+                List.of()));
         Numbering own = canonical.numbering();
         int[] switches =
                 Arrays.stream(own.switches()).map(index -> indexes[index]).toArray();

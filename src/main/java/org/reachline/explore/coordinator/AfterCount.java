@@ -1,7 +1,6 @@
 package org.reachline.explore.coordinator;
 
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +22,9 @@ import org.reachline.warning.TimeLockProof;
  *
  * <p>It judges the task's claims, and then looks for time locks where the net's structure does not rule them out. Last come the
  * paths to what was sighted. The forward search for those is nearly always quick. If it is not, or runs out of memory, the owners
- * search backwards meanwhile, and the first path counts.
+ * search backwards meanwhile, and the first path counts. They are let go sooner if their nodes are wanted elsewhere.
  */
 final class AfterCount implements AutoCloseable {
-    /** Until its code is compiled, the forward search can take longer than a small count, and would only be slowed down. */
-    private static final long LEAST_FORWARD_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     private final Session session;
     private final Task task;
     private final Ledger ledger;
@@ -36,7 +32,6 @@ final class AfterCount implements AutoCloseable {
     private final Paths paths;
     private final Consumer<Findings> then;
     private final OwnedSets sets;
-    private final long forwardNanos;
     private Coroutine running = new Coroutine();
     private Stage stage = Stage.CLAIMS;
     private List<Verdict> verdicts = List.of();
@@ -55,14 +50,8 @@ final class AfterCount implements AutoCloseable {
         BOTH_PATHS
     }
 
-    /** The search has taken some time. {@code then} is called once the owners are no longer needed. */
-    AfterCount(
-            Session session,
-            Ledger ledger,
-            CountedOwners owners,
-            Paths paths,
-            long searchNanos,
-            Consumer<Findings> then) {
+    /** {@code then} is called once the owners are no longer needed. */
+    AfterCount(Session session, Ledger ledger, CountedOwners owners, Paths paths, Consumer<Findings> then) {
         this.session = session;
         this.ledger = ledger;
         this.owners = owners;
@@ -70,9 +59,6 @@ final class AfterCount implements AutoCloseable {
         this.then = then;
         task = session.space().task();
         sets = new OwnedSets(task.model(), orders -> running.await(answered -> owners.run(orders, answered)));
-        forwardNanos = Math.min(
-                Math.max(searchNanos, LEAST_FORWARD_NANOS),
-                session.environment().limits().forwardPathNanos());
     }
 
     void start() {
@@ -88,7 +74,7 @@ final class AfterCount implements AutoCloseable {
 
     private void seekTimeLocks() {
         stage = Stage.TIME_LOCKS;
-        List<Integer> suspects = TimeLockProof.suspects(task.model(), ledger.shares(task.model()));
+        List<Integer> suspects = TimeLockProof.suspects(task, ledger.shares(task.model()));
         if (suspects.isEmpty()) {
             seekPaths(List.of());
         } else if (owners.searchBackward()) {
@@ -102,7 +88,7 @@ final class AfterCount implements AutoCloseable {
         timeLocks = locks;
         stage = Stage.FORWARD_PATHS;
         paths.retry();
-        backwardFromNanos = session.nanoTime() + forwardNanos;
+        backwardFromNanos = session.nanoTime() + session.environment().limits().forwardPathNanos();
         if (!owners.searchBackward() || paths.open(ledger.sightings()).isEmpty()) {
             end();
         }
@@ -112,6 +98,10 @@ final class AfterCount implements AutoCloseable {
     boolean advance() {
         if (stage == Stage.CLAIMS || stage == Stage.TIME_LOCKS) {
             return false;
+        }
+        if (owners.areWantedBack(session.environment().memory().limitBytes())) {
+            end();
+            return true;
         }
         if (stage == Stage.FORWARD_PATHS && session.nanoTime() - backwardFromNanos >= 0) {
             stage = Stage.BOTH_PATHS;

@@ -72,8 +72,7 @@ public final class Coordinator extends Actor {
                             goals,
                             session.environment().memory(),
                             session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), Seat.COORDINATOR))));
-            afterCount = new AfterCount(
-                    session, ledger, owners, paths(), session.nanoTime() - startNanos, found -> finish(true, found));
+            afterCount = new AfterCount(session, ledger, owners, paths(), found -> finish(true, found));
             afterCount.start();
         }
 

@@ -2,11 +2,16 @@ package org.reachline.explore.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
+import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.shard.SetOrder;
+import org.reachline.transport.Peer;
 
 /**
  * Has the owners of a finished count carry out {@link SetOrder}s, one list at a time. Their shards stay where they are. If a node
@@ -18,18 +23,31 @@ final class CountedOwners {
     private final Order.Assign assignment;
     private final List<SetOrder.Answer> answers = new ArrayList<>();
     private final boolean searchBackward;
+    private final long countedBytes;
     private boolean turned;
 
     CountedOwners(SearchController.Parts parts, Poller poller, Order.Assign counted, boolean searchBackward) {
         this.searchBackward = searchBackward;
         this.parts = parts;
         this.poller = poller;
+        countedBytes = parts.handle().progress().memoryBytes();
         assignment = new Order.Assign(counted.epoch() + 1, counted.owners(), counted.map());
     }
 
     /** Whether they can take orders at all. */
     boolean searchBackward() {
         return searchBackward;
+    }
+
+    /**
+     * Whether they should leave the paths to the coordinator, which has this much memory. They stay on nodes that the group
+     * has lost only if it could not hold their states, since a trace might then be left out.
+     */
+    boolean areWantedBack(long ownBytes) {
+        Set<Peer> members =
+                parts.handle().members().stream().map(Assignment.Member::peer).collect(Collectors.toSet());
+        return countedBytes <= ownBytes
+                && (parts.handle().suspending() || !members.containsAll(Seat.nodesOf(assignment.owners())));
     }
 
     /** Gives all the answers to some orders, once they are done. A search for a path is done with its first answer. */

@@ -8,7 +8,8 @@ package org.reachline.explore.group;
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
  * @param surveyNanos the least time between two looks at the balance of a group
  * @param freeSwaps how many times any search may load its memory from files, however little it finds
- * @param forwardPathNanos the most time for which paths are sought only forwards, while the owners wait without being polled
+ * @param forwardPathNanos for how long paths are sought only forwards, while the owners wait. Until its code is compiled, that
+ *     search can take longer than a small count.
  */
 public record Limits(
         long creditBytes,
@@ -17,5 +18,5 @@ public record Limits(
         long surveyNanos,
         int freeSwaps,
         long forwardPathNanos) {
-    public static final Limits DEFAULT = new Limits(8 << 20, 64, 150_000_000, 1_000_000_000, 6, 20_000_000_000L);
+    public static final Limits DEFAULT = new Limits(8 << 20, 64, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
 }

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.shard.packed.PackedSpace;
+import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -41,5 +43,25 @@ class ShrinkingTest {
         assertThat(world.coverage.joined.entrySet())
                 .as("two at first, and then their replacements")
                 .anyMatch(workers -> workers.getCount() > 2);
+    }
+
+    @Test
+    void ownersThatOnlySeekAPathLeaveTheNodesThatAreTakenAway() {
+        Task deep = Task.of(Models.parse("""
+                module Plant {
+                  place left = 3000, done, lit = 1, dark
+                  transition count : left[1, inf] -> done
+                  transition dim : lit[2, 2] -> dark }
+                configuration Line { instance plant : Plant }
+                """));
+        // With this seed the search backwards would begin at once.
+        Simulation world = new Simulation(3, deep, 0, 3);
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(() -> exploration.progress().phase() == Progress.Phase.COUNTING, Duration.ofHours(1));
+        exploration.resize(List.of(new Assignment.Member(world.peers.getFirst(), 1)));
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        Outcomes.assertRight(deep, exploration.outcome().getNow(null));
+        assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.JUDGED_ON_SEVERAL_NODES);
     }
 }

@@ -2,23 +2,29 @@ package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.property.ClaimJudge;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
+import org.reachline.warning.TimeLockProof;
 
 /** One try at a task, in one of its layouts. It holds memory only while it runs. */
 final class Attempt {
@@ -86,18 +92,40 @@ final class Attempt {
                             .map(kept -> Census.addingExits(1, kept, symbolic, mode, reachability))
                             .orElseGet(() -> Census.of(symbolic, mode, reachability)))
                     .toList();
-            List<Witness> witnesses = new WitnessSearch(symbolic, reachability).find(tuning);
-            List<Verdict> verdicts = task.claims().isEmpty()
-                    ? List.of()
-                    : ClaimJudge.judge(task, new ComposedSets(symbolic, reachability, tuning));
+            List<Witness> witnesses = new ArrayList<>(new WitnessSearch(symbolic, reachability).find(tuning));
+            Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
+            List<Verdict> verdicts = task.claims().isEmpty() ? List.of() : ClaimJudge.judge(task, sets.get());
+            ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());
+            Optional<List<Witness>> timeLocks = timeLocks(TimeLockProof.suspects(task.model(), shares), sets);
+            timeLocks.ifPresent(witnesses::addAll);
             long explored = layouts.stream()
                     .flatMap(layout -> layout.levels().stream())
                     .mapToLong(Level::exploredStates)
                     .sum();
             return new Composition(
-                    new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0), verdicts, false),
+                    new Outcome(
+                            true,
+                            shares,
+                            witnesses,
+                            new Work(explored, 0, 0, 0, 0, 0),
+                            verdicts,
+                            timeLocks.isPresent()),
                     List.of(),
-                    new ComposedGraph(symbolic, reachability, shares, restoration.restored()));
+                    graph);
+        }
+    }
+
+    /** A lack of memory leaves them unknown, and the forest unfit for use, but the counts stand. */
+    private static Optional<List<Witness>> timeLocks(List<Integer> suspects, Supplier<ComposedSets> sets) {
+        try {
+            return Optional.of(suspects.stream()
+                    .flatMap(suspect -> sets.get().timeLock(suspect).stream())
+                    .toList());
+        } catch (NoVerdictException failure) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            return Optional.empty();
         }
     }
 

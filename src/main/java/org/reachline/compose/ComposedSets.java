@@ -25,6 +25,8 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
+import org.reachline.task.Goal;
+import org.reachline.task.Witness;
 
 /** A task's sets of reachable states as diagrams. They last as long as the task's forest. */
 final class ComposedSets implements ReachableSets {
@@ -60,8 +62,7 @@ final class ComposedSets implements ReachableSets {
                     case SetOperation.ProgressPredecessors(int targets) -> progressingInto(get(targets));
                     case SetOperation.TimeLocked(int among) ->
                         new TaskSet(task, mode -> timeLocked(mode, get(among).in(mode)));
-                    case SetOperation.SomePath(int through, int goal) ->
-                        through == ALL ? preimages.somePath(get(goal)) : preimages.somePath(get(through), get(goal));
+                    case SetOperation.SomePath(int through, int goal) -> preimages.somePath(get(through), get(goal));
                     case SetOperation.EveryPath(int through, int goal) -> preimages.everyPath(get(through), get(goal));
                 });
         forest.tidy();
@@ -102,6 +103,17 @@ final class ComposedSets implements ReachableSets {
     @Override
     public Stays stays(int set) {
         return new TimeLayers(get(set));
+    }
+
+    /** Returns the path to a time lock of a configuration, if it has one. */
+    Optional<Witness> timeLock(int configuration) {
+        try (TaskSet locked = new TaskSet(
+                task,
+                mode -> mode.index() == configuration ? timeLocked(mode, preimages.states.in(mode)) : Forest.EMPTY)) {
+            return locked.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(paths.fromAnEntry(locked, new Goal(Goal.Kind.TIME_LOCK, configuration, 0)));
+        }
     }
 
     /** One filter for a whole formula would have a relation for each mix of its comparisons' values. */

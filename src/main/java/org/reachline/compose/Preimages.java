@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.BackwardTimeSaturation;
 import org.reachline.compose.diagram.Forest;
 
 /**
@@ -60,7 +61,9 @@ final class Preimages {
     int switchingInto(Mode mode, int among, TaskSet targets) {
         int sources = Forest.EMPTY;
         for (Passage passage : task.leaving(mode)) {
-            sources = forest.union(sources, task.uncross(passage, among, targets.in(passage.target())));
+            if (passage.carry().isPresent()) {
+                sources = forest.union(sources, task.uncross(passage, among, targets.in(passage.target())));
+            }
         }
         return sources;
     }
@@ -69,31 +72,33 @@ final class Preimages {
         return statesWaitingInto(mode -> actingInto(mode, moments.in(mode), targets));
     }
 
+    /**
+     * Works on the moments that wait into an action towards the goal. Saturation does nearly all of it, but cannot tell a
+     * moment from an equal state. So it keeps off the states outside {@code through}, and single moves add what it misses.
+     */
     TaskSet somePath(TaskSet through, TaskSet goal) {
         TaskSet found = new TaskSet(task, goal::in);
-        for (boolean grew = true; grew; ) {
-            task.modes.forEach(mode -> saturate(mode, through.in(mode), found));
-            try (TaskSet before = predecessors(found)) {
-                grew = addAll(found, mode -> forest.intersection(through.in(mode), before.in(mode)));
+        try (TaskSet candidates = through == states ? new TaskSet(task, moments::in) : waitingFrom(through);
+                TaskSet safe = new TaskSet(
+                        task,
+                        mode -> forest.difference(
+                                candidates.in(mode), forest.difference(states.in(mode), through.in(mode))));
+                TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY)) {
+            while (addAll(leading, mode -> {
+                int left = forest.difference(candidates.in(mode), leading.in(mode));
+                return forest.union(actingInto(mode, left, found), unitBefore(mode, left, leading.in(mode)));
+            })) {
+                addAll(
+                        leading,
+                        mode -> new BackwardTimeSaturation(forest, mode.backward())
+                                .close(
+                                        safe.in(mode),
+                                        forest.intersection(safe.in(mode), leading.in(mode)),
+                                        mode.dynamics().tick()));
+                addAll(found, mode -> forest.intersection(through.in(mode), leading.in(mode)));
             }
         }
         return found;
-    }
-
-    /** It is quicker where any state may be passed, since waits and steps can then take turns on moments. */
-    TaskSet somePath(TaskSet goal) {
-        try (TaskSet leading = new TaskSet(task, mode -> actingInto(mode, moments.in(mode), goal))) {
-            for (boolean grew = true; grew; ) {
-                grew = addAll(leading, mode -> {
-                    int closed = mode.backward().close(moments.in(mode), leading.in(mode));
-                    return forest.union(
-                            forest.union(closed, unitBefore(mode, moments.in(mode), closed)),
-                            switchingInto(mode, moments.in(mode), leading));
-                });
-            }
-            return new TaskSet(
-                    task, mode -> forest.union(goal.in(mode), forest.intersection(states.in(mode), leading.in(mode))));
-        }
     }
 
     TaskSet everyPath(TaskSet through, TaskSet goal) {
@@ -125,7 +130,7 @@ final class Preimages {
         set.add(mode, mode.backward().close(forest.union(through, set.in(mode)), set.in(mode)));
     }
 
-    /** Returns whether the set grew. */
+    /** Returns whether the set grew. {@code more} may tidy the forest. */
     private boolean addAll(TaskSet set, ToIntFunction<Mode> more) {
         boolean grew = false;
         for (Mode mode : task.modes) {

@@ -37,8 +37,9 @@ final class SetPaths {
     }
 
     Optional<List<Move>> find(State start, TaskSet through, TaskSet goal) {
-        boolean guided =
-                through == preimages.states && start.equals(State.declared(task.model, task.entries.getFirst()));
+        boolean guided = through == preimages.states
+                && task.entries.size() == 1
+                && start.equals(State.declared(task.model, task.entries.getFirst()));
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
             forest.tryWithin(
@@ -47,7 +48,11 @@ final class SetPaths {
             if (rings.getLast().contains(start)) {
                 return Optional.of(descend(start, rings.reversed().subList(1, rings.size())));
             }
-            return guided ? guidedInto(start, goal) : Optional.empty();
+            return guided
+                    ? Optional.of(fromAnEntry(goal, new Goal(Goal.Kind.INVARIANT, start.configuration(), 0)))
+                            .filter(found -> !found.traceLeftOut())
+                            .map(Witness::moves)
+                    : Optional.empty();
         } finally {
             rings.forEach(TaskSet::close);
         }
@@ -64,22 +69,34 @@ final class SetPaths {
         }
     }
 
-    /** That search may end in any state that waits into its target, so it is sent to the moments before the last action. */
-    private Optional<List<Move>> guidedInto(State start, TaskSet goal) {
+    /**
+     * Returns a path into a set that is not empty, as the witness of a goal. The guided search may end in any state that
+     * waits into its target, so it is sent to the moments before the last action, in the goal's configuration if it can.
+     */
+    Witness fromAnEntry(TaskSet set, Goal goal) {
+        for (int entry : task.entries) {
+            if (set.contains(State.declared(task.model, entry))) {
+                return new Witness(goal, entry, List.of());
+            }
+        }
         try (TaskSet before =
-                preimages.waitingInto(mode -> preimages.actingInto(mode, preimages.moments.in(mode), goal))) {
+                preimages.waitingInto(mode -> preimages.actingInto(mode, preimages.moments.in(mode), set))) {
             Mode end = task.modes.stream()
                     .filter(mode -> before.in(mode) != Forest.EMPTY)
-                    .min(Comparator.comparing(mode -> mode.index() != start.configuration()))
+                    .min(Comparator.comparing(mode -> mode.index() != goal.configuration()))
                     .orElseThrow();
             Target target = new Target(
-                    new Goal(Goal.Kind.INVARIANT, end.index(), 0),
-                    moments -> forest.intersection(moments, before.in(end)));
-            Witness witness =
+                    new Goal(goal.kind(), end.index(), 0), moments -> forest.intersection(moments, before.in(end)));
+            Witness near =
                     new WitnessSearch(task, reachability, target).find(tuning).getFirst();
-            List<Move> moves = new ArrayList<>(witness.moves());
-            moves.addAll(descend(interpreter.replay(start, moves).end(), List.of(goal)));
-            return Optional.of(moves);
+            List<Move> moves = new ArrayList<>(near.moves());
+            if (!near.traceLeftOut()) {
+                State last = interpreter
+                        .replay(State.declared(task.model, near.entry()), moves)
+                        .end();
+                moves.addAll(descend(last, List.of(set)));
+            }
+            return new Witness(goal, near.entry(), moves, near.path());
         }
     }
 
@@ -89,7 +106,7 @@ final class SetPaths {
         State state = start;
         for (TaskSet set : sets) {
             Edge next = interpreter.edges(state).stream()
-                    .filter(edge -> set.contains(edge.target()))
+                    .filter(edge -> !edge.leadsOutside() && set.contains(edge.target()))
                     .findFirst()
                     .orElseThrow();
             moves.add(next.move());

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,17 +52,16 @@ final class TimeLockTest {
                 .contains("\"name\":\"no_time_lock\",\"holds\":true");
     }
 
-    @Test
-    void aLoopThatCanBeLeftIsNoTimeLockButOnlyASmallModelCanTell() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void aLoopThatCanBeLeftIsNoTimeLock(int lamps) throws IOException {
         String leavable =
                 FORGOTTEN_GUARD + "  place rest  transition leave : b -> rest  transition back : rest[9, inf] -> a";
 
-        assertThat(check(leavable, 0, "", "--json").expect(0).out())
+        assertThat(check(leavable, lamps, "deny time_lock_undecided", "--json")
+                        .expect(0)
+                        .out())
                 .contains("\"name\":\"no_time_lock\",\"holds\":true");
-        assertThat(check(leavable, 30, "", "--json").expect(0).out())
-                .contains("no_time_lock is not judged in Cell")
-                .doesNotContain("\"name\":\"no_time_lock\"");
-        check(leavable, 30, "deny time_lock_undecided", "--json").expect(1);
     }
 
     /** With 30 lamps the model has over 1e9 states. */

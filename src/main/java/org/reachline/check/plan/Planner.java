@@ -28,6 +28,7 @@ import org.reachline.shard.Sighting;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.CheckOptions.Method;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
@@ -239,7 +240,10 @@ public final class Planner implements AutoCloseable {
 
     private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
         Composition composition = composer.compose(task, budget, known);
-        composition.outcome().witnesses().forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
+        // The job confirms a time lock itself, and keeps the verdict if that is too hard for the interpreter.
+        composition.outcome().witnesses().stream()
+                .filter(witness -> witness.goal().kind() != Goal.Kind.TIME_LOCK)
+                .forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
         run.composed(composition.graph());
         Set<Integer> restored = composition.graph().restored();
         Work work = composition.outcome().work().plus(new Work(0, 0, 0, restored.size(), 0, 0));

@@ -39,7 +39,7 @@ public final class BackwardSaturation {
         return forest.cache.put(closing, within, targets, fixpoint(within, result, level));
     }
 
-    private int closedSources(int within, Relation relation, int targets, int level) {
+    int closedSources(int within, Relation relation, int targets, int level) {
         if (within == Forest.EMPTY || targets == Forest.EMPTY) {
             return Forest.EMPTY;
         }
@@ -57,12 +57,17 @@ public final class BackwardSaturation {
     }
 
     private int fixpoint(int within, NodeBuilder result, int level) {
-        Optional<Relation> relation = byLevel.get(level);
-        boolean grew = relation.isPresent() && result.width() > 0;
+        boolean grew = result.width() > 0;
         while (grew) {
-            grew = addSources(within, relation.orElseThrow(), result::child, result, level);
+            grew = stepBack(within, result, level);
         }
         return forest.finish(result);
+    }
+
+    /** Follows the relation that starts at a node's level back once, and returns whether the node grew. */
+    boolean stepBack(int within, NodeBuilder result, int level) {
+        Optional<Relation> relation = byLevel.get(level);
+        return relation.isPresent() && addSources(within, relation.orElseThrow(), result::child, result, level);
     }
 
     private boolean addSources(int within, Relation relation, IntUnaryOperator targets, NodeBuilder result, int level) {
@@ -71,7 +76,9 @@ public final class BackwardSaturation {
         boolean grew = false;
         for (int edge = nodes.end(within) - 2; edge >= Nodes.first(within); edge -= 2) {
             int value = nodes.value(edge);
-            for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
+            for (Arc arc = relation.arcs(value);
+                    arc != Arc.END && result.child(value) != nodes.child(edge);
+                    arc = arc.next) {
                 grew |= result.add(
                         value, closedSources(nodes.child(edge), arc.below, targets.applyAsInt(arc.target), level + 1));
             }

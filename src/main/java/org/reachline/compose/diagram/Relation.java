@@ -20,7 +20,8 @@ public final class Relation {
     static final int COUNT = 2;
     static final int CLOSURE = 3;
     static final int CLOSED_SOURCES = 4;
-    static final int OPERATIONS = 5;
+    static final int BACKWARD_CLOSURE = 5;
+    static final int OPERATIONS = 6;
 
     private static final @Nullable Arc[] NOTHING_KNOWN = {};
 

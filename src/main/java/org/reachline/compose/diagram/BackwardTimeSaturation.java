@@ -1,0 +1,72 @@
+package org.reachline.compose.diagram;
+
+/**
+ * Closes sets backwards under steps and under a tick, within a set. If steps can leave that set, it may miss some vectors. As in {@link TimeSaturation},
+ * wherever the tick leaves the upper levels as they are, the lower ones are closed under it first, for all time at once.
+ */
+public final class BackwardTimeSaturation {
+    private final Forest forest;
+    private final BackwardSaturation steps;
+
+    public BackwardTimeSaturation(Forest forest, BackwardSaturation steps) {
+        this.forest = forest;
+        this.steps = steps;
+    }
+
+    /**
+     * Returns the vectors of {@code within} from which steps and ticks lead to the targets. It tidies the forest on the way.
+     *
+     * @param targets a subset of {@code within}
+     * @param tick has at most one arc for each value, and reaches the identity only below the last level
+     */
+    public int close(int within, int targets, Relation tick) {
+        return close(within, steps.close(within, targets), tick, 0);
+    }
+
+    /** The targets are closed under steps already. */
+    private int close(int within, int targets, Relation tick, int level) {
+        if (targets == within || targets == Forest.EMPTY || tick == Relation.IDENTITY) {
+            return targets;
+        }
+        int operation = tick.operations + Relation.BACKWARD_CLOSURE;
+        int known = forest.cache.get(operation, within, targets);
+        if (known != ResultCache.MISSING) {
+            return known;
+        }
+        NodeBuilder result = forest.open();
+        Nodes nodes = forest.nodes;
+        for (int edge = Nodes.first(targets), end = nodes.end(targets); edge < end; edge += 2) {
+            result.add(nodes.value(edge), nodes.child(edge));
+        }
+        try (Forest.Root bound = forest.hold(within);
+                Forest.Root key = forest.hold(targets)) {
+            boolean grew = true;
+            while (grew) {
+                grew = tickBack(bound, result, tick, level);
+                grew |= steps.stepBack(bound.get(), result, level);
+                forest.tidy();
+            }
+            return forest.cache.put(operation, bound.get(), key.get(), forest.finish(result));
+        }
+    }
+
+    /** Values are numbered as they are found, so going down through them follows most waits to their start in one pass. */
+    private boolean tickBack(Forest.Root within, NodeBuilder result, Relation tick, int level) {
+        boolean grew = false;
+        forest.meter.spend(forest.nodes.width(within.get()));
+        for (int index = forest.nodes.width(within.get()) - 1; index >= 0; index--) {
+            int edge = Nodes.first(within.get()) + 2 * index;
+            int value = forest.nodes.value(edge);
+            int below = forest.nodes.child(edge);
+            Arc wait = tick.arcs(value);
+            if (wait != Arc.END && result.child(value) != below) {
+                int earlier = wait.target == value
+                        ? close(below, result.child(value), wait.below, level + 1)
+                        : steps.closedSources(below, wait.below, result.child(wait.target), level + 1);
+                grew |= result.add(value, earlier);
+                forest.tidy();
+            }
+        }
+        return grew;
+    }
+}

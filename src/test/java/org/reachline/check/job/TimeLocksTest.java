@@ -1,0 +1,86 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Job;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.ScriptedRunner;
+import org.reachline.compose.Composer;
+import org.reachline.language.ModelReader;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.testing.Models;
+import org.reachline.warning.Warning;
+
+/** What a job makes of an answer that lacks its time locks, as when the states went to disk. */
+final class TimeLocksTest {
+    private static final String WAY_OUT =
+            "place rest  transition leave : b -> rest  transition back : rest[9, inf] -> a";
+
+    @Test
+    void aTimeLockIsStillFoundInALargeModel() {
+        assertThat(check("", 30).failedProperties())
+                .extracting(PropertyResult::name)
+                .containsExactly("no_time_lock");
+    }
+
+    @Test
+    void onlyASmallModelIsStillKnownToHaveNone() {
+        Result.Complete small = check(WAY_OUT, 0);
+        Result.Complete large = check(WAY_OUT, 30);
+
+        assertThat(small.properties())
+                .allMatch(PropertyResult::holds)
+                .extracting(PropertyResult::name)
+                .contains("no_time_lock");
+        assertThat(large.properties()).extracting(PropertyResult::name).doesNotContain("no_time_lock");
+        assertThat(large.warnings()).extracting(Warning::kind).contains(Warning.Kind.TIME_LOCK_UNDECIDED);
+    }
+
+    private static Result.Complete check(String wayOut, int lamps) {
+        String text = """
+                module Lamp { place dark = 1, lit  anytime transition light : dark -> lit }
+                module Loop { place start = 1, a, b, timer = 1
+                  transition begin : start[3, inf] -> a  transition ring : timer[7, inf] -> timer
+                  transition there : a -> b  transition again : b -> a  %s }
+                configuration Cell { instance loop : Loop  %s }
+                """.formatted(
+                        wayOut,
+                        IntStream.range(0, lamps)
+                                .mapToObj("instance l%d : Lamp "::formatted)
+                                .collect(Collectors.joining()));
+        ScriptedRunner runner = new ScriptedRunner(0, TimeLocksTest::withoutTimeLocks);
+        Job job = JobDriver.start(
+                JobLabel.of("model", "job", Duration.ZERO),
+                ModelReader.parse(Models.sources(text)),
+                CheckOptions.DEFAULT,
+                runner,
+                Runnable::run,
+                new TraceBudget(Witness.MAX_MOVES));
+        runner.answerAll(_ -> true);
+        return (Result.Complete) job.result().resultNow();
+    }
+
+    private static Outcome withoutTimeLocks(Task task) {
+        Outcome whole = new Composer(Store.NONE, new MemoryPool(1 << 28))
+                .compose(task, _ -> {})
+                .outcome();
+        return new Outcome(
+                true,
+                whole.shares(),
+                whole.witnesses().stream()
+                        .filter(witness -> witness.goal().kind() != Goal.Kind.TIME_LOCK)
+                        .toList(),
+                whole.work());
+    }
+}

@@ -1,7 +1,6 @@
 package org.reachline.model;
 
 import java.util.List;
-import java.util.Optional;
 
 /** A question about the whole graph that is reachable from a model's initial state. */
 public sealed interface Claim {
@@ -16,20 +15,6 @@ public sealed interface Claim {
             case Bound bound ->
                 new Bound(configurations.stream().map(bound.sums()::get).toList());
         };
-    }
-
-    /** Returns, for each configuration, the transitions of a claim that they are live. */
-    default Optional<List<List<Integer>>> liveTransitions() {
-        return this
-                        instanceof
-                        Holds(
-                                StateFormula.Not(
-                                        StateFormula.ExistsUntil(
-                                                var _,
-                                                StateFormula.Not(
-                                                        StateFormula.ExistsUntil(var _, StateFormula.Fires fires)))))
-                ? Optional.of(fires.transitions())
-                : Optional.empty();
     }
 
     /** The formula holds in the initial state. */

@@ -42,6 +42,15 @@ record Obstacles(Configuration configuration, State state) {
                 && nearest(instance).stream().allMatch(this::isHopeless);
     }
 
+    /** Whether one of its transitions may need only time to fall due. */
+    boolean hasTimerRunning(Instance instance) {
+        return nearest(instance).stream()
+                .anyMatch(transition -> transition.fallsDue()
+                        && !isHopeless(transition)
+                        && transition.takes().stream().allMatch(this::hasTokens)
+                        && transition.tests().stream().allMatch(test -> test.holds(state.marking())));
+    }
+
     /** Returns the places whose tests fail, for the transitions that {@link #of} explains. */
     Stream<Integer> awaitedPlaces(Instance instance) {
         return nearest(instance).stream()

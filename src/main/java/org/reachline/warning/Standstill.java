@@ -29,11 +29,18 @@ public record Standstill(String instance, List<String> reasons, Role role, boole
     /** Explains a state in which no step is possible. Instances without transitions are left out. */
     public static List<Standstill> at(Model model, State state) {
         Configuration configuration = model.configurations().get(state.configuration());
-        Obstacles obstacles = new Obstacles(configuration, state);
-        List<Instance> instances = configuration.instances().stream()
+        return of(basicInstances(configuration), new Obstacles(configuration, state));
+    }
+
+    static List<Instance> basicInstances(Configuration configuration) {
+        return configuration.instances().stream()
                 .flatMap(Standstill::withDescendants)
                 .filter(instance -> !instance.transitions().isEmpty())
                 .toList();
+    }
+
+    /** Explains some instances that cannot move. What they wait for from others leads nowhere. */
+    static List<Standstill> of(List<Instance> instances, Obstacles obstacles) {
         List<Role> roles =
                 instances.stream().map(instance -> role(instance, obstacles)).toList();
         BitSet ends = WaitGraph.ends(instances, obstacles);

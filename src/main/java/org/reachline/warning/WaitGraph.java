@@ -1,6 +1,7 @@
 package org.reachline.warning;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
@@ -10,6 +11,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Instance;
 
@@ -36,6 +39,18 @@ final class WaitGraph {
         return ends;
     }
 
+    /** Returns the instances that pass a test, and all that they wait for, directly or not. */
+    static List<Instance> awaitedBy(Predicate<Instance> waiter, List<Instance> instances, Obstacles obstacles) {
+        List<Integer> waiters = IntStream.range(0, instances.size())
+                .filter(index -> waiter.test(instances.get(index)))
+                .boxed()
+                .toList();
+        return Streams.stream(Traverser.forGraph(of(instances, obstacles)).breadthFirst(waiters))
+                .sorted()
+                .map(instances::get)
+                .toList();
+    }
+
     private static Graph<Integer> of(List<Instance> instances, Obstacles obstacles) {
         MutableGraph<Integer> waitsFor =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
@@ -54,7 +69,10 @@ final class WaitGraph {
                                     .awaitedPlaces(instances.get(waiter))
                                     .filter(byPlace::containsKey)
                                     .map(byPlace::get),
-                            obstacles.awaitedDrivers(instances.get(waiter)).map(byTransition::get))
+                            obstacles
+                                    .awaitedDrivers(instances.get(waiter))
+                                    .filter(byTransition::containsKey)
+                                    .map(byTransition::get))
                     .forEach(awaited -> waitsFor.putEdge(waiter, awaited));
         }
         return waitsFor;

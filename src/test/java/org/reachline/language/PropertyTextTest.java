@@ -34,8 +34,8 @@ final class PropertyTextTest {
                 """));
 
         assertThat(parsed.properties())
-                .extracting(property -> property.claim().liveTransitions().isPresent())
-                .containsExactly(false, false, true);
+                .extracting(property -> property.claim().getClass().getSimpleName())
+                .containsExactly("Holds", "LeadsTo", "Holds");
     }
 
     @ParameterizedTest

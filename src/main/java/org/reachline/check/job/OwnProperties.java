@@ -1,6 +1,7 @@
 package org.reachline.check.job;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -9,10 +10,10 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ParsedModel;
-import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
+import org.reachline.model.State;
 import org.reachline.property.TraceCheck;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
@@ -42,66 +43,45 @@ final class OwnProperties {
 
     private PropertyResult result(Property property, Verdict verdict) {
         Verdict.Trace trace = verdict.trace();
+        State end = trace == null || trace.path() != Witness.Path.WHOLE ? null : replay(property, trace);
+        String failure = verdict.holds()
+                ? null
+                : new FailureMessages(model, requireNonNull(trace).moves(), end).of(property.claim(), verdict);
         return new PropertyResult(
                 property.name(),
                 verdict.holds(),
                 verdict.value(),
-                trace == null ? null : counterexample(property, trace),
+                trace == null ? null : counterexample(property.name(), trace, end),
                 null,
                 null,
                 verdict.holds() ? null : property.location(),
-                verdict.holds() ? null : failure(property.claim(), verdict),
+                failure,
                 List.of());
     }
 
-    private Counterexample counterexample(Property property, Verdict.Trace trace) {
-        int end = model.initial();
-        if (trace.path() == Witness.Path.WHOLE) {
-            String fault = TraceCheck.fault(interpreter, property.claim(), trace.moves(), trace.loop(), 0);
-            checkState(fault == null, "the trace of property %s does not replay: %s", property.name(), fault);
-            Trace named = Trace.EMPTY.followedBy(model.initial(), trace.moves(), model);
-            for (Move move : trace.moves()) {
-                end = move instanceof Move.Reconfigure change
-                        ? model.switches().get(change.switchIndex()).target()
-                        : end;
-            }
-            if (named.characters() <= charactersLeft) {
-                charactersLeft -= named.characters();
-                return endingIn(
-                        end,
-                        property,
-                        named.entries(),
-                        trace.loop() == Verdict.Trace.NO_LOOP ? null : trace.loop(),
-                        null);
-            }
+    private State replay(Property property, Verdict.Trace trace) {
+        String fault = TraceCheck.fault(interpreter, property.claim(), trace.moves(), trace.loop(), 0);
+        checkState(fault == null, "the trace of property %s does not replay: %s", property.name(), fault);
+        State state = interpreter.initial();
+        for (Move move : trace.moves()) {
+            state = interpreter.followAtAnyMoment(state, move).orElseThrow();
         }
-        return endingIn(end, property, List.of(), null, Counterexamples.LEFT_OUT);
+        return state;
     }
 
-    private Counterexample endingIn(
-            int configuration,
-            Property property,
-            List<Counterexample.Entry> trace,
-            @Nullable Integer loop,
-            @Nullable String leftOut) {
+    private Counterexample counterexample(String property, Verdict.Trace trace, @Nullable State end) {
+        Trace named = Trace.EMPTY.followedBy(model.initial(), trace.moves(), model);
+        boolean given = end != null && named.characters() <= charactersLeft;
+        charactersLeft -= given ? named.characters() : 0;
         return new Counterexample(
                 Counterexample.Kind.PROPERTY,
                 null,
-                property.name(),
-                model.configurations().get(configuration).name(),
-                trace,
-                loop,
-                leftOut);
-    }
-
-    private static String failure(Claim claim, Verdict verdict) {
-        if (claim instanceof Claim.LeadsTo leads) {
-            return verdict.value() == null
-                    ? "the response need not come at all"
-                    : "the response can take " + verdict.value() + ", and the limit is " + leads.limit();
-        }
-        return claim.liveTransitions().isPresent()
-                ? "the line can reach a state from which it never fires again"
-                : "the formula is false in the initial state";
+                property,
+                model.configurations()
+                        .get(end == null ? model.initial() : end.configuration())
+                        .name(),
+                given ? named.entries() : List.of(),
+                given && trace.loop() != Verdict.Trace.NO_LOOP ? trace.loop() : null,
+                given ? null : Counterexamples.LEFT_OUT);
     }
 }

@@ -123,7 +123,11 @@ function properties(job, result) {
     ...propertyFailures(result).map(failed),
     ...result.properties
       .filter(({ holds }) => holds)
-      .map(({ name }) => [rowHeading(name), verdictBadge(job, { kind: "ok", words: "holds" }), ""]),
+      .map(({ name, value }) => [
+        rowHeading(name),
+        verdictBadge(job, { kind: "ok", words: "holds" }),
+        value === undefined ? "" : `value ${value}`,
+      ]),
   ];
   return table("properties", ["Property", "Verdict", ""], rows);
 }

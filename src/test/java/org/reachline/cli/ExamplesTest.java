@@ -30,6 +30,8 @@ class ExamplesTest {
         "cell/patient.tnces, 0, 7, 9",
         "cell/worn.tnces, 0, 22, 53",
         "cell/jammed.tnces, 1, 34, 100",
+        "cell/blinking.tnces, 1, 17, 23",
+        "cell/cycle.tnces, 1, 7, 9",
         "cell/blunt.tnces, 0, 36, 69"
     })
     void eachExampleHasItsAnswer(String example, int exitCode, int states, int edges) {

@@ -16,6 +16,7 @@ import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
+import org.reachline.model.Property;
 import org.reachline.warning.Phrases;
 
 /**
@@ -88,12 +89,27 @@ final class Weakenings {
         }
     }
 
+    /** A property stays if another is spelled the same. */
+    private Stream<String> lostProperties() {
+        Set<String> names = revised.properties().stream().map(Property::name).collect(Collectors.toSet());
+        Set<String> spellings =
+                revised.properties().stream().map(Property::spelling).collect(Collectors.toSet());
+        return old.properties().stream()
+                .filter(property -> !spellings.contains(property.spelling()))
+                .map(property ->
+                        "property " + property.name() + (names.contains(property.name()) ? " is changed" : " is gone"));
+    }
+
     private List<String> lines() {
-        Stream<String> lines = found.asMap().entrySet().stream()
-                .limit(MOST_LINES)
-                .map(entry -> entry.getKey() + " in " + Phrases.list(entry.getValue(), "and"));
-        int rest = found.keySet().size() - MOST_LINES;
-        return Stream.concat(lines, rest > 0 ? Stream.of("and " + rest + " more") : Stream.empty())
+        List<String> lines = Stream.concat(
+                        lostProperties(),
+                        found.asMap().entrySet().stream()
+                                .map(entry -> entry.getKey() + " in " + Phrases.list(entry.getValue(), "and")))
+                .toList();
+        int rest = lines.size() - MOST_LINES;
+        return Stream.concat(
+                        lines.stream().limit(MOST_LINES),
+                        rest > 0 ? Stream.of("and " + rest + " more") : Stream.empty())
                 .toList();
     }
 

@@ -89,6 +89,22 @@ final class OwnPropertiesTest {
                 .contains("\"fixed\":[\"arrives_soon\"]", "\"unchecked\":[\"wears\"]");
     }
 
+    @Test
+    void aRevisionThatLoosensOrDropsAPropertyChecksLess() throws IOException {
+        Path old = write("old.tnces", Models.PUSHER + PROPERTIES);
+        String loosened = PROPERTIES
+                .replace("within 4", "within 9")
+                .replace("property pushes : live ctl.go", "")
+                .replace("ends_slow", "renamed");
+
+        assertThat(check(write("model.tnces", Models.PUSHER + loosened), "--against=" + old, "--json")
+                        .results()
+                        .getFirst()
+                        .against()
+                        .weakened())
+                .containsExactly("property arrives_soon is changed", "property pushes is gone");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"--method=compose", "--no-reuse"})
     void eachFormulaOfAFileIsAPropertyOfTheNet(String method) throws IOException {

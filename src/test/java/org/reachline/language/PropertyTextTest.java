@@ -45,6 +45,8 @@ final class PropertyTextTest {
             live ctl.idle                              | no configuration has the transition or instance 'ctl.idle'
             ctl.idle leads to ctl.worn within M        | unknown constant 'M'
             ctl.idle leads ctl.worn                    | expected 'to'
+            AG live ctl                                | expected the end of the property but found 'ctl'; formulas have
+            AG (ctl.idle leads to ctl.worn)            | are whole properties
             E[ctl.idle ctl.worn]                       | expected 'U'
             AG ctl.idle  property p : EF ctl.idle      | 'p'
             AG ctl.idle  property deadlock : ctl.idle  | built-in finding

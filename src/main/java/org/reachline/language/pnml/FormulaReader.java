@@ -53,7 +53,7 @@ public final class FormulaReader {
             Element element = xml.read();
             Name id = name(only(element, "id"));
             Property first = properties.putIfAbsent(
-                    id.text(), PropertyResolver.ownProperty(id, claim(only(only(element, "formula")))));
+                    id.text(), PropertyResolver.ownProperty(id, claim(only(only(element, "formula"))), ""));
             if (first != null) {
                 throw id.repeats(new Name(first.name(), first.location()));
             }

@@ -7,6 +7,20 @@ import org.reachline.model.Location;
 
 /** Parses one file. Throws {@link ModelException} at the first fault. */
 public final class FileParser {
+    private static final List<String> KEYWORDS = List.of(
+            "import",
+            "module",
+            "configuration",
+            "switch",
+            "urgent",
+            "initial",
+            "firing",
+            "timing",
+            "constant",
+            "allow",
+            "deny",
+            "property");
+
     private final Tokens tokens;
 
     private FileParser(Tokens tokens) {
@@ -24,19 +38,7 @@ public final class FileParser {
 
     private Declaration declaration() {
         Location start = tokens.location();
-        String keyword = tokens.expect(
-                "import",
-                "module",
-                "configuration",
-                "switch",
-                "urgent",
-                "initial",
-                "firing",
-                "timing",
-                "constant",
-                "allow",
-                "deny",
-                "property");
+        String keyword = tokens.expect(KEYWORDS.toArray(String[]::new));
         return switch (keyword) {
             case "import" -> new Declaration.Import(tokens.string());
             case "module" -> module();
@@ -52,7 +54,7 @@ public final class FileParser {
             }
             case "constant" -> constant();
             case "allow" -> new Declaration.Allow(tokens.name(), tokens.accept("in") ? tokens.name() : null);
-            case "property" -> new PropertyParser(tokens).property();
+            case "property" -> new PropertyParser(tokens).property(KEYWORDS);
             case "deny" -> new Declaration.Deny(tokens.name());
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
         };

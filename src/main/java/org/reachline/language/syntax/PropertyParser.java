@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.language.diagnostic.Limit;
+import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.PropertyExpression.Applied;
 import org.reachline.language.syntax.PropertyExpression.Operator;
 
@@ -21,15 +22,31 @@ public final class PropertyParser {
     /** Parses a text that is one formula. Throws {@link ModelException} at the first fault. */
     public static PropertyExpression query(String label, String text) {
         Tokens tokens = new Tokens(label, text.getBytes(StandardCharsets.UTF_8));
-        PropertyExpression formula = new PropertyParser(tokens).implication(0);
+        PropertyParser parser = new PropertyParser(tokens);
+        PropertyExpression formula = parser.implication(0);
         if (!tokens.at(Token.Kind.END)) {
-            throw tokens.unexpected("the end of the formula");
+            throw parser.misplaced("the end of the formula");
         }
         return formula;
     }
 
-    /** Reads what follows the word {@code property}. */
-    Declaration.Property property() {
+    /** Reads what follows the word {@code property}, up to the end of the file or one of the words that start a declaration. */
+    Declaration.Property property(List<String> keywords) {
+        Declaration.Property property = property();
+        if (!tokens.at(Token.Kind.END) && keywords.stream().noneMatch(tokens::at)) {
+            throw misplaced("the end of the property");
+        }
+        return property;
+    }
+
+    private ModelException misplaced(String expected) {
+        return tokens.unexpected(
+                expected,
+                "; formulas have not, and, or, implies, EX, AX, EF, AF, EG, AG, E[p U q] and A[p U q], "
+                        + "while 'live x' and 'p leads to q within n' are whole properties");
+    }
+
+    private Declaration.Property property() {
         Name name = tokens.name();
         tokens.expect(":");
         if (acceptPrefix("live")) {
@@ -62,7 +79,9 @@ public final class PropertyParser {
         }
         if (tokens.accept("(")) {
             PropertyExpression inner = implication(depth + 1);
-            tokens.expect(")");
+            if (!tokens.accept(")")) {
+                throw misplaced("')'");
+            }
             return inner;
         }
         for (Operator prefix : PREFIXES) {

@@ -71,7 +71,12 @@ final class Tokens {
     }
 
     ModelException unexpected(String wanted) {
-        return new ModelException(location(), "expected " + wanted + " but found " + current.describe());
+        return unexpected(wanted, "");
+    }
+
+    /** The advice is appended as it is. */
+    ModelException unexpected(String wanted, String advice) {
+        return new ModelException(location(), "expected " + wanted + " but found " + current.describe() + advice);
     }
 
     Name name() {

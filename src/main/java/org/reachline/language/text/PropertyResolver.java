@@ -71,15 +71,15 @@ public final class PropertyResolver {
                         formula,
                         resolve(response),
                         limit == null ? Claim.LeadsTo.NO_LIMIT : Constants.evaluate(limit, this::constant));
-        return ownProperty(declared.name(), claim);
+        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(declared));
     }
 
     /** Throws {@link ModelException} if the name is that of a built-in property or a kind of warning. */
-    public static Property ownProperty(Name name, Claim claim) {
+    public static Property ownProperty(Name name, Claim claim, String spelling) {
         if (Allowance.named(name.text()).isPresent()) {
             throw name.error(name + " is the name of a built-in finding; give the property another");
         }
-        return new Property(name.text(), claim, name.location());
+        return new Property(name.text(), claim, name.location(), spelling);
     }
 
     private int constant(Name name) {

@@ -96,7 +96,7 @@ final class Attempt {
             Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
             List<Verdict> verdicts = task.claims().isEmpty() ? List.of() : ClaimJudge.judge(task, sets.get());
             ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());
-            Optional<List<Witness>> timeLocks = timeLocks(TimeLockProof.suspects(task.model(), shares), sets);
+            Optional<List<Witness>> timeLocks = timeLocks(TimeLockProof.suspects(task, shares), sets);
             timeLocks.ifPresent(witnesses::addAll);
             long explored = layouts.stream()
                     .flatMap(layout -> layout.levels().stream())

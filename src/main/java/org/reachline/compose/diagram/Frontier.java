@@ -13,12 +13,16 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 final class Frontier {
     private static final int MOST_TURNS_UNMEASURED = 256;
     private static final int FIRST_LIMIT_EDGES = 1 << 14;
-    private static final int LIMIT_GROWTH = 4;
 
-    /** A whole set may be this much larger, since it is more likely to have been met before. */
-    private static final double WHOLE_ALLOWANCE = 1.2;
+    /** The larger diagram is measured only up to this many times the smaller. */
+    private static final int MOST_RATIO = 3;
+
+    /** What is left of a measurement's weight after each later one. */
+    private static final double FADING = 0.9;
 
     private final Forest forest;
+    private double wholeEdges;
+    private double addedEdges;
     private boolean takesWhole;
     private int interval = 1;
     private int turnsLeft;
@@ -53,23 +57,26 @@ final class Frontier {
         if (turnsLeft > 0 || added == Forest.EMPTY || added == whole) {
             return added;
         }
-        boolean wholeIsSmall = isSmall(whole, added);
-        interval = wholeIsSmall == takesWhole ? Math.min(2 * interval, MOST_TURNS_UNMEASURED) : 1;
+        measure(whole, added);
+        boolean wholeIsSmaller = wholeEdges < addedEdges;
+        interval = wholeIsSmaller == takesWhole ? Math.min(2 * interval, MOST_TURNS_UNMEASURED) : 1;
         turnsLeft = interval;
-        takesWhole = wholeIsSmall;
+        takesWhole = wholeIsSmaller;
         return takesWhole ? whole : added;
     }
 
-    /** Walks little more of either diagram than the smaller one has. */
-    private boolean isSmall(int whole, int added) {
-        for (long limit = FIRST_LIMIT_EDGES; ; limit *= LIMIT_GROWTH) {
-            long addedEdges = edges(added, limit);
-            long allowed = (long) (WHOLE_ALLOWANCE * addedEdges);
-            boolean small = edges(whole, allowed) < allowed;
-            if (small || addedEdges < limit) {
-                return small;
-            }
+    /** Sizes are summed, so that many small sets do not outvote the few large ones that take the time. */
+    private void measure(int whole, int added) {
+        long limit = FIRST_LIMIT_EDGES;
+        long ofAdded = edges(added, limit);
+        long ofWhole = edges(whole, MOST_RATIO * ofAdded);
+        while (ofAdded == limit && ofAdded < MOST_RATIO * ofWhole) {
+            limit *= MOST_RATIO;
+            ofAdded = edges(added, limit);
+            ofWhole = edges(whole, MOST_RATIO * ofAdded);
         }
+        wholeEdges = FADING * wholeEdges + ofWhole;
+        addedEdges = FADING * addedEdges + ofAdded;
     }
 
     /** Returns the number of a diagram's edges, or the limit if that is less. */

@@ -14,6 +14,11 @@ public interface Budget {
     /** Hears that the next polls tell of all states, and that only edges and paths are left to do. */
     default void allStatesKnown() {}
 
+    /** Whether orders are tried before the work begins, which pays only on long tasks. No states are shown meanwhile. */
+    default boolean seeksOrderFirst() {
+        return false;
+    }
+
     /** Hears of each component space as soon as it is found or built, also if the composition then ends early. */
     default void used(ComponentUse use) {}
 }

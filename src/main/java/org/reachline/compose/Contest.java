@@ -1,11 +1,14 @@
 package org.reachline.compose;
 
+import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.layout.Layouts;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Instance;
 import org.reachline.space.SpaceLimitException;
 import org.reachline.task.NoVerdictException;
@@ -19,16 +22,23 @@ import org.reachline.task.Work;
 /**
  * One composition. One layout of the levels can cost thousands of times more than another, and nothing tells which but
  * trying. So the favourite's search is interrupted at ever longer intervals, for shorter trials of the others. The first
- * to finish wins. For a plain net, one that finds more states with less work becomes the favourite.
+ * to finish wins. Otherwise one that has found states faster becomes the favourite, and starts again. The orders of a plain
+ * net are judged by their {@link Standings}, and those of components in a {@link Knockout}.
  */
 final class Contest {
     private static final int INTERVAL_GROWTH = 4;
-    /** The layout of components is nearly always right, so its one challenger comes later and gets less. */
-    private static final int COMPONENTS_HANDICAP = 4;
-
     private static final int PLACES_HANDICAP = 2;
     private static final int FIRST_TRIAL_HANDICAP = 3;
-    private static final int PLACES_EARLIER = 8;
+    private static final int PLACES_EARLIER = 21;
+
+    private static final int KNOCKOUT_INTERVAL_GROWTH = 8;
+    private static final int FIRST_KNOCKOUT_HANDICAP = 3;
+    private static final int LATE_KNOCKOUT_HANDICAP = 8;
+
+    /** A challenger must find this many times the favourite's states while little work is lost by starting again, and later. */
+    private static final double EARLY_MARGIN = 1.25;
+
+    private static final double LATE_MARGIN = 2;
 
     private final TimeScale scale;
     private final Task task;
@@ -37,11 +47,13 @@ final class Contest {
     private final List<ComponentUse> components = new ArrayList<>();
     private final Layouts layouts;
     private final Standings standings = new Standings();
+    private Map<Integer, KeptStates.Known> known;
     private int favourite;
     private int layoutsTried = 1;
     private long nextChallenge;
     private long statesKnown;
     private boolean polling;
+    private boolean begun;
     private @Nullable Composition challengersOutcome;
 
     /** Unwinds an attempt that is no longer wanted. */
@@ -51,7 +63,8 @@ final class Contest {
         }
     }
 
-    Contest(Task task, Workshop workshop, Budget budget) {
+    Contest(Task task, Workshop workshop, Budget budget, Map<Integer, KeptStates.Known> known) {
+        this.known = known;
         scale = TimeScale.of(task.model());
         this.task = ConstantTests.decided(scale.shrink(task));
         this.workshop = workshop;
@@ -61,13 +74,18 @@ final class Contest {
         nextChallenge = workshop.tuning().challengeWork();
     }
 
-    Composition run(Map<Integer, KeptStates.Known> known) {
+    Composition run() {
         budget.poll(0);
         Composition won = null;
         while (won == null) {
+            LevelLayout.Observer observer = components.isEmpty() ? this::used : (_, _) -> {};
             try {
+                if (!begun && budget.seeksOrderFirst()) {
+                    seekOrder();
+                }
+                begun = true;
                 won = new Attempt(workshop, this::pollFavourite)
-                        .run(task, meter -> layouts.build(favourite, meter, this::used), new Restoration(known));
+                        .run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
             } catch (Dismissed _) {
                 won = challengersOutcome;
             }
@@ -91,21 +109,50 @@ final class Contest {
 
     private void pollFavourite(Attempt attempt) {
         report(attempt);
-        long work = attempt.work();
-        if (!attempt.searching() || work < nextChallenge / (layouts.byPlaces() ? PLACES_EARLIER : 1)) {
+        if (!attempt.searching() || attempt.work() < nextChallenge / (layouts.byPlaces() ? PLACES_EARLIER : 1)) {
             return;
         }
-        nextChallenge *= INTERVAL_GROWTH;
-        standings.record(favourite, work, attempt.statesFound());
-        int handicap = layouts.byPlaces() ? PLACES_HANDICAP : COMPONENTS_HANDICAP;
-        standings.repeats(favourite, work / handicap).forEach(this::challenge);
-        while (layouts.has(layoutsTried)) {
-            challenge(new Standings.Trial(layoutsTried++, work / Math.max(handicap, FIRST_TRIAL_HANDICAP)));
-        }
-        if (layouts.byPlaces() && standings.leader() != favourite) {
-            favourite = standings.leader();
+        int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt.work());
+        if (leader != favourite) {
+            favourite = leader;
+            // Known states would bring their own order back.
+            known = Map.of();
             throw new Dismissed();
         }
+    }
+
+    private int leaderOfPlaces(Attempt attempt) {
+        long work = attempt.work();
+        nextChallenge *= INTERVAL_GROWTH;
+        standings.record(favourite, work, attempt.statesFound());
+        standings.repeats(favourite, work / PLACES_HANDICAP).forEach(this::challenge);
+        while (layouts.has(layoutsTried)) {
+            challenge(new Standings.Trial(layoutsTried++, work / FIRST_TRIAL_HANDICAP));
+        }
+        return standings.leader();
+    }
+
+    private void seekOrder() {
+        // Which layouts there are shows only once one has been built.
+        challenge(new Standings.Trial(favourite, 0));
+        if (!layouts.byPlaces() && known.isEmpty()) {
+            favourite = leaderOfComponents(workshop.tuning().challengeWork());
+        }
+    }
+
+    private int leaderOfComponents(long work) {
+        long firstWork = workshop.tuning().challengeWork();
+        double margin = nextChallenge == firstWork && known.isEmpty() ? EARLY_MARGIN : LATE_MARGIN;
+        nextChallenge = LongMath.saturatedMultiply(work, KNOCKOUT_INTERVAL_GROWTH);
+        List<Integer> challengers = IntStream.iterate(0, layouts::has, layout -> layout + 1)
+                .filter(layout -> layout != favourite)
+                .boxed()
+                .toList();
+        long allTrials = Math.max(firstWork / FIRST_KNOCKOUT_HANDICAP, work / LATE_KNOCKOUT_HANDICAP);
+        return Knockout.winner(favourite, challengers, allTrials, margin, (layout, most) -> {
+            challenge(new Standings.Trial(layout, most));
+            return standings.states(layout).doubleValue();
+        });
     }
 
     /** Dismisses the favourite if the trial answers the task. */
@@ -141,7 +188,9 @@ final class Contest {
 
     /** Leaves {@code polling} set if the budget throws, which tells its verdict from a challenger's own failure. */
     private void report(Attempt attempt) {
-        statesKnown = Math.max(statesKnown, attempt.statesKnown());
+        if (begun || attempt.searched()) {
+            statesKnown = Math.max(statesKnown, attempt.statesKnown());
+        }
         if (attempt.searched()) {
             budget.allStatesKnown();
         }

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +26,11 @@ final class Standings {
 
     void record(int layout, long work, BigInteger states) {
         byLayout.put(layout, new Standing(layout, work, states));
+    }
+
+    /** Returns what a layout found in its last trial. */
+    BigInteger states(int layout) {
+        return requireNonNull(byLayout.get(layout)).states();
     }
 
     /** Returns the layout that has found most states; of equals, the one that took least work. */

@@ -7,10 +7,10 @@ import org.reachline.compose.layout.Grain;
  * that small models take the paths of large ones. Work is in the units of the meter.
  *
  * @param tidyBytes the size of the diagrams below which none are dropped
- * @param challengeWork when another layout of components is first tried; those of a plain net come sooner
+ * @param challengeWork when other layouts of components are first tried; those of a plain net come sooner
  * @param nearWitnessWork how long the shortest paths to goals are sought before any path will do
  * @param guidedWitnessWork how long a path to one goal is sought state by state before sets get their first turn
  */
 record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
-    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 20_000_000);
+    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 63_000_000, 500_000, 20_000_000);
 }

@@ -54,6 +54,18 @@ public final class Hypergraph {
         return new Hypergraph(size, List.of(new Layer(ContiguousSet.closedOpen(0, size), edges)));
     }
 
+    public Hypergraph withoutEdgesAt(int vertex) {
+        return new Hypergraph(
+                size,
+                layers.stream()
+                        .map(layer -> new Layer(
+                                layer.vertices(),
+                                layer.edges().stream()
+                                        .filter(edge -> !Ints.contains(edge, vertex))
+                                        .toList()))
+                        .toList());
+    }
+
     /** Returns for each vertex the others that share an edge with it. */
     int[][] neighbours() {
         BitSet[] neighbours = Stream.generate(BitSet::new).limit(size).toArray(BitSet[]::new);

@@ -14,8 +14,9 @@ import java.util.Optional;
  * @param startMillis the search's time at which the trial begins
  * @param headStartMillis for how long composition leads whatever it finds
  * @param trialMillis for how long composition is kept though it does not lead
+ * @param repeated whether a composition has been dropped before, so that this one looks for a better order first
  */
-record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis) {
+record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis, boolean repeated) {
     /** Within this, composition answers most small tasks. */
     private static final long QUICK_MILLIS = 600;
 
@@ -35,6 +36,19 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
 
     /** Composition must be this much faster to lead: it also counts moments of waiting, and has edges and paths to do. */
     private static final double LEAD = 5;
+
+    /** The lead that it needs shrinks to this after its trial, since ever more of its work is behind it. */
+    private static final double LATE_LEAD = 2.5;
+
+    /** One that was dropped though it was this much faster may lead in a better order, and soon gets a second trial. */
+    private static final double NEAR_MISS = 1.2;
+
+    private static final long LEAST_MILLIS_BEFORE_REPEAT = 15_000;
+
+    /** Until it has built its components, and perhaps tried some orders, a composition shows no states. */
+    private static final long PREPARATION_MILLIS = 800;
+
+    private static final long PREPARATION_WITH_ORDERS_MILLIS = 2_500;
 
     /** This is enough once it has found all states. */
     private static final double LEAD_WITH_ALL_KNOWN = 2;
@@ -63,27 +77,31 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     static MethodPolicy first(boolean timed, Optional<Forecast> forecast) {
         long trialMillis = timed ? TIMED_TRIAL_MILLIS : UNTIMED_TRIAL_MILLIS;
         if (forecast.isEmpty()) {
-            return new MethodPolicy(timed, 0, QUICK_MILLIS, trialMillis);
+            return new MethodPolicy(timed, 0, QUICK_MILLIS, trialMillis, false);
         }
         Forecast past = forecast.orElseThrow();
         long toleratedMillis = FORECAST_TOLERANCE * past.cpuMillis() + trialMillis;
         return past.composed()
-                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis)
-                : new MethodPolicy(timed, toleratedMillis, 0, trialMillis);
+                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis, false)
+                : new MethodPolicy(timed, toleratedMillis, 0, trialMillis, false);
     }
 
     /** Returns the policy for the trial after one that was dropped at this standing. */
     MethodPolicy next(Standing standing) {
+        if (timed && !repeated && !standing.allKnown() && isFaster(standing, NEAR_MISS)) {
+            long soonMillis = Math.max(standing.searchedMillis(), LEAST_MILLIS_BEFORE_REPEAT);
+            return new MethodPolicy(timed, soonMillis, 0, TIMED_TRIAL_MILLIS, true);
+        }
         long longerMillis = TRIAL_GROWTH * standing.composedMillis();
         long dueMillis = Math.max(TRIAL_GROWTH * standing.searchedMillis(), (long) (longerMillis / COMPOSITION_SHARE));
-        return new MethodPolicy(timed, dueMillis, 0, longerMillis);
+        return new MethodPolicy(timed, dueMillis, 0, longerMillis, true);
     }
 
     /** Whether composition promises to answer before a search on one core. One that soon has all states soon ends. */
     boolean compositionLeads(Standing standing) {
         return standing.allKnown()
                 ? standing.composedMillis() < trialMillis || isFaster(standing, LEAD_WITH_ALL_KNOWN)
-                : standing.composedMillis() < headStartMillis || isFaster(standing, LEAD);
+                : standing.composedMillis() < headStartMillis || isFaster(standing, lead(standing));
     }
 
     /**
@@ -113,6 +131,15 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
         boolean behind = cores > 1 ? compositionLeadsGroups(standing) : compositionLeads(standing);
         double shareMillis = SEARCH_SHARE * (standing.composedMillis() - millisAlone());
         return !behind || shareMillis > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
+    }
+
+    /** Returns how much of the time before its first state is not held against a composition. */
+    long mostPreparationMillis() {
+        return repeated ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS;
+    }
+
+    private double lead(Standing standing) {
+        return Math.clamp(LEAD * trialMillis / (standing.composedMillis() + 1), LATE_LEAD, LEAD);
     }
 
     private long millisAlone() {

@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 final class MethodRace {
     private static final long WAIT_MILLIS = 20;
 
-    /** Until it has built its components, a composition shows no states. Up to this much of that is not held against it. */
-    private static final long MOST_PREPARATION_MILLIS = 800;
-
     /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
     private static final double WIDENING_PART = 0.25;
 
@@ -131,7 +128,7 @@ final class MethodRace {
         public void poll(long statesKnown) {
             charge();
             if (knownStates == 0) {
-                preparationMillis = Math.min(millis(), MOST_PREPARATION_MILLIS);
+                preparationMillis = Math.min(millis(), policy.mostPreparationMillis());
             }
             long known = Math.min(statesKnown, maxStates);
             grownAtNanos = known > knownStates ? nanos : grownAtNanos;
@@ -167,6 +164,11 @@ final class MethodRace {
         @Override
         public void allStatesKnown() {
             allKnown = true;
+        }
+
+        @Override
+        public boolean seeksOrderFirst() {
+            return policy.repeated();
         }
 
         @Override

@@ -1,6 +1,8 @@
 package org.reachline.compose.layout;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,19 +29,28 @@ import org.reachline.space.Spaces;
  */
 final class ComponentLayouts {
     private static final int WORK_PER_LOOK_UP = 1 << 14;
+    private static final int MOST_LIFTED = 14;
 
     private final Model model;
     private final Spaces spaces;
     private final Grain grain;
-    private final Meter meter;
 
     private final Kinship kinship;
     private final TokenCeiling ceiling;
     private final List<List<Part>> families = new ArrayList<>();
+    private final Hypergraph graph;
+    private final int[] usual;
+
+    /** The families that have an order of their own, in which they lie on top. */
+    private final int[] liftable;
 
     private record Part(Site site, Component component, Optional<Spaces.Found> found) {
         boolean startsBusy() {
             return !component.startsAtRest();
+        }
+
+        boolean isConstant() {
+            return found.filter(known -> known.space().size() == 1).isPresent();
         }
 
         boolean isClock() {
@@ -52,11 +63,15 @@ final class ComponentLayouts {
         this.model = model;
         this.spaces = spaces;
         this.grain = grain;
-        this.meter = meter;
 
         kinship = new Kinship(model);
         ceiling = TokenCeiling.of(model);
-        kinship.topLevel().forEach(this::divide);
+        kinship.topLevel().forEach(family -> divide(family, meter));
+        graph = new Hypergraph(families.size(), configurations().map(this::signals).toList());
+        usual = oriented(graph);
+        int[] changing = Arrays.stream(usual).filter(having(Part::isConstant).negate()).toArray();
+        int count = Math.min(changing.length, MOST_LIFTED);
+        liftable = IntStream.range(0, count).map(index -> changing[index * changing.length / count]).toArray();
     }
 
     /** Whether every level has a complete space. */
@@ -66,23 +81,43 @@ final class ComponentLayouts {
                 .allMatch(part -> part.found().isPresent());
     }
 
-    /** Returns a layout for each configuration. */
-    List<LevelLayout> layouts(LevelLayout.Observer observer) {
-        List<Integer> configurations =
-                IntStream.range(0, model.configurations().size()).boxed().toList();
-        Hypergraph graph = new Hypergraph(
-                families.size(), configurations.stream().map(this::signals).toList());
-        int[] order = Orientation.of(graph, LinearOrder.of(graph), having(Part::startsBusy), having(Part::isClock));
-        return configurations.stream()
-                .map(configuration -> layout(configuration, order, observer))
+    boolean has(int number) {
+        return number < 2 * (1 + liftable.length);
+    }
+
+    /**
+     * Returns a layout for each configuration. Number 0 has the usual order, and 1 has it upside down. Each further pair has
+     * one family on top, and the others either way up in the order that they would have without it. That cuts a ring open at
+     * this family, and lifts a counter above the cycle that it counts.
+     */
+    List<LevelLayout> layouts(int number, Meter meter, LevelLayout.Observer observer) {
+        int[] top = number < 2 ? new int[0] : new int[] {liftable[number / 2 - 1]};
+        int[] rest = number < 2
+                ? usual.clone()
+                : Arrays.stream(oriented(graph.withoutEdgesAt(top[0])))
+                        .filter(family -> family != top[0])
+                        .toArray();
+        if (number % 2 == 1) {
+            Ints.reverse(rest);
+        }
+        return configurations()
+                .map(configuration -> layout(configuration, Ints.concat(top, rest), meter, observer))
                 .toList();
+    }
+
+    private Stream<Integer> configurations() {
+        return IntStream.range(0, model.configurations().size()).boxed();
+    }
+
+    private int[] oriented(Hypergraph signals) {
+        return Orientation.of(signals, LinearOrder.of(signals), having(Part::startsBusy), having(Part::isClock));
     }
 
     private IntPredicate having(Predicate<Part> property) {
         return family -> families.get(family).stream().anyMatch(property);
     }
 
-    private void divide(List<Site> family) {
+    private void divide(List<Site> family, Meter meter) {
         boolean basic = family.getFirst().children().isEmpty();
         List<Part> parts = new ArrayList<>();
         for (Site site : family) {
@@ -93,7 +128,7 @@ final class ComponentLayouts {
                     moves -> meter.upkeep(ComponentLevel.WORK_PER_NEW_MOVE * moves));
             meter.spend(WORK_PER_LOOK_UP);
             if (found.isEmpty() && !basic) {
-                kinship.children(family).forEach(this::divide);
+                kinship.children(family).forEach(child -> divide(child, meter));
                 return;
             }
             parts.add(new Part(site, component, found));
@@ -131,7 +166,7 @@ final class ComponentLayouts {
         return new Hypergraph.Layer(present.keySet(), signals);
     }
 
-    private LevelLayout layout(int configuration, int[] order, LevelLayout.Observer observer) {
+    private LevelLayout layout(int configuration, int[] order, Meter meter, LevelLayout.Observer observer) {
         List<ComponentLevel> levels = new ArrayList<>();
         for (int family : order) {
             for (Part part : families.get(family)) {

@@ -15,20 +15,12 @@ public sealed interface LevelLayout {
 
     List<? extends Level> levels();
 
-    LevelLayout reversed();
-
     /** A level for each component. */
-    record OfComponents(List<ComponentLevel> levels) implements LevelLayout {
-        @Override
-        public LevelLayout reversed() {
-            return new OfComponents(levels.reversed());
-        }
-    }
+    record OfComponents(List<ComponentLevel> levels) implements LevelLayout {}
 
     /** Levels of places, for a net without time or events, with those of its transitions that may fire. */
     record OfPlaces(List<PlaceLevel> levels, List<PlaceTransition> transitions) implements LevelLayout {
-        @Override
-        public LevelLayout reversed() {
+        OfPlaces reversed() {
             return new OfPlaces(levels.reversed(), transitions);
         }
     }

@@ -82,7 +82,7 @@ final class PlaceLayouts {
         return order < orders.size();
     }
 
-    LevelLayout layout(int order, Meter meter) {
+    LevelLayout.OfPlaces layout(int order, Meter meter) {
         return new LevelLayout.OfPlaces(
                 orders.get(order).stream()
                         .map(places -> new PlaceLevel(places, net, ceiling, meter))

@@ -41,6 +41,7 @@ final class Census {
     }
 
     static Share of(SymbolicTask task, Mode mode, Reachability reachability) {
+        task.forest.tidy();
         return new Census(task, mode).take(reachability.moments(mode), reachability.states(mode));
     }
 

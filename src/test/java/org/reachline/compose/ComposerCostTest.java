@@ -40,6 +40,24 @@ class ComposerCostTest {
                 .allMatch(witness -> witness.moves().size() <= READABLE_MOVES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PALLETS, 1e7, 1", "BOTTLING, 1e7, 1"})
+    void followsOnlyWhatIsNewInAnOrderThatTrialsChose(Family family, double states, long maxPolls) {
+        AtomicLong polls = new AtomicLong();
+        new Composer(Store.NONE, new MemoryPool(PLENTY_BYTES)).compose(Task.of(plant(family, states)), new Budget() {
+            @Override
+            public void poll(long statesKnown) {
+                polls.incrementAndGet();
+            }
+
+            @Override
+            public boolean seeksOrderFirst() {
+                return true;
+            }
+        });
+        assertThat(polls.get()).isLessThan(maxPolls);
+    }
+
     @Test
     void findsTheDeadlockThatEveryPhilosopherMustAgreeOn() {
         String table = repeat(100, """

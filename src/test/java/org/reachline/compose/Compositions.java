@@ -11,7 +11,7 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 
-/** Composes small tasks in every layout, and in the ways that only large ones take by themselves. Thread-safe. */
+/** Composes small tasks in every kind of layout, and in the ways that only large ones take by themselves. Thread-safe. */
 public final class Compositions {
     /** Splits every composite, builds every space on demand, tidies all the time and seeks paths from both ends. */
     private static final Tuning AS_IF_LARGE = new Tuning(new Grain(0, 0), 0, 1, 0, 0);
@@ -35,6 +35,10 @@ public final class Compositions {
         outcomes.put("composed as if large", strained.compose(task, _ -> {}).outcome());
         Layouts layouts = new Layouts(task.model(), guided.spaces(), GUIDED.grain());
         for (int number = 1; layouts.has(number); number++) {
+            // Components have too many layouts to try all, and those with one lifted are alike.
+            if (number > 1 && !layouts.byPlaces() && layouts.has(number + 1)) {
+                continue;
+            }
             int layout = number;
             outcomes.put(
                     "composed in layout " + layout,

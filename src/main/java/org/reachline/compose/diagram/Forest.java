@@ -19,11 +19,12 @@ public final class Forest {
     public static final int UNIT = 1;
 
     private static final int GARBAGE_RATIO = 4;
+    private static final double CRAMPED_GARBAGE_RATIO = 1.25;
     private static final int CHECKS_PER_TIDY = 32;
 
     public final Meter meter;
     final ResultCache cache;
-    Nodes nodes;
+    final Nodes nodes;
 
     private final long tidyBytes;
     private final int union;
@@ -162,13 +163,9 @@ public final class Forest {
             return;
         }
         nextTidyBytes = bytes + tidyBytes / CHECKS_PER_TIDY;
-        boolean cramped = bytes > 2 * liveBytes && 4 * bytes > meter.headroom();
+        boolean cramped = bytes > CRAMPED_GARBAGE_RATIO * liveBytes && bytes > meter.headroom();
         if (cramped || bytes > Math.max(tidyBytes, GARBAGE_RATIO * liveBytes)) {
-            Nodes old = nodes;
-            nodes = new Nodes(meter);
-            roots.forEach(root -> root.set(rescue(old, root.get())));
-            unfinished().forEach(builder -> builder.replaceAll(child -> rescue(old, child)));
-            old.free();
+            collect();
             cache.clear();
             liveBytes = nodes.usedBytes();
             nextTidyBytes = liveBytes;
@@ -310,21 +307,14 @@ public final class Forest {
         return cache.put(operation, left, right, pop(base, top, left));
     }
 
-    private int rescue(Nodes old, int node) {
-        if (node <= UNIT) {
-            return node;
+    private void collect() {
+        try (Survivors survivors = nodes.newSurvivors()) {
+            roots.forEach(root -> survivors.mark(root.get()));
+            unfinished().forEach(builder -> builder.children().forEach(survivors::mark));
+            survivors.seal();
+            nodes.compact(survivors);
+            roots.forEach(root -> root.set(survivors.offsetOf(root.get())));
+            unfinished().forEach(builder -> builder.replaceAll(survivors::offsetOf));
         }
-        if (old.width(node) < 0) {
-            return -old.width(node);
-        }
-        meter.upkeep(old.width(node));
-        int base = stack.push(old.width(node));
-        int top = base;
-        for (int edge = Nodes.first(node), end = old.end(node); edge < end; edge += 2) {
-            top = stack.put(top, old.value(edge), rescue(old, old.child(edge)));
-        }
-        int copy = stack.pop(base, top, nodes);
-        old.forward(node, copy);
-        return copy;
     }
 }

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds the nested fixed points to a plain iteration of images, on relations that no model would give. */
-class SaturationTest {
+/** Tests the forest on sets and relations that no model would give. */
+class ForestTest {
     private static final int ROUNDS = 2_000;
     private static final int LEVELS = 4;
     private static final int VALUES = 5;
@@ -55,6 +55,30 @@ class SaturationTest {
             }
         }
         assertThat(large).isGreaterThan(ROUNDS / 4);
+    }
+
+    @Test
+    void keepsSetsOfManyPagesThroughCollections() {
+        int width = 100_000;
+        List<Forest.Root> kept = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            kept.add(forest.hold(wide(round, width)));
+            if (round % 3 > 0) {
+                kept.removeLast().close();
+            }
+            forest.tidy();
+        }
+        assertThat(forest.nodes.usedBytes()).isLessThan(40L * width * 2 * Integer.BYTES);
+        for (int index = 0; index < kept.size(); index++) {
+            assertThat(kept.get(index).get()).isEqualTo(wide(3 * index, width));
+        }
+    }
+
+    private int wide(int last, int width) {
+        int child = forest.singleton(new int[] {last});
+        NodeBuilder node = forest.open();
+        IntStream.range(0, width).forEach(value -> node.add(value, child));
+        return forest.finish(node);
     }
 
     private int iterate(int start, List<Optional<Relation>> byLevel, Relation tick) {

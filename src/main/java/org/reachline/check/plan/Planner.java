@@ -35,6 +35,7 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
+import org.reachline.warning.TimeLockProof;
 
 /**
  * Answers tasks in this process: from a stored result, else from a kept graph, else by whichever of composition and
@@ -187,6 +188,12 @@ public final class Planner implements AutoCloseable {
 
     private Answer keep(byte[] task, Answer answer, PlannedRun run) {
         Outcome outcome = answer.outcome();
+        if (!outcome.knowsTimeLocks()
+                && !TimeLockProof.suspects(CanonicalTask.decode(task), outcome.shares())
+                        .isEmpty()) {
+            // Memory was short, and a later check may have more.
+            return answer;
+        }
         boolean computed = answer.source() != Source.STORED;
         long cpuMillis =
                 outcome.work().savedMillis() + (computed ? run.progress().cpuMillis() : 0);

@@ -180,6 +180,25 @@ final class GraphReuseTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, true, true", "true, false, false", "false, false, true"})
+    void anOutcomeIsStoredOnlyIfNoTimeLockIsLeftToSeek(boolean seeks, boolean knows, boolean stored) {
+        Model model = Models.parse("""
+                module Loop { place a = 1, b, rest
+                  transition there : a -> b  transition back : b -> a
+                  transition leave : b -> rest  transition enter : rest[9, inf] -> a }
+                configuration Cell { instance loop : Loop }""");
+        byte[] bytes = CanonicalTask.of(new Task(model, List.of(0), false, seeks, List.of())).bytes();
+        FakeExploration search = new FakeExploration(1);
+        Outcome whole = PlainExplorer.explore(CanonicalTask.decode(bytes));
+        search.outcome().complete(new Outcome(true, whole.shares(), List.of(), whole.work(), List.of(), knows));
+        try (Planner planner = new Planner(store, memory)) {
+            planner.start(bytes, ON_THREE_OWNERS, LocalExplorer.group(1), _ -> search).answer().join();
+
+            assertThat(planner.stored(bytes, CheckOptions.DEFAULT).isPresent()).isEqualTo(stored);
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"COMPOSE, '[1, 2]'", "COMPOSE, ''", "EXPLORE, '[1, 2]'", "EXPLORE, ''"})
     void aGraphOfEitherMethodGivesADeepCounterexample(CheckOptions.Method method, String window) {
         String counters = """

@@ -17,6 +17,7 @@ import org.reachline.markings.MarkingDiagram;
 import org.reachline.markings.MarkingDiagram.Kind;
 import org.reachline.markings.PlaceGroup;
 import org.reachline.model.State;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
 
 /**
@@ -42,6 +43,18 @@ public final class ComposedGraph {
     ComposedGraph(SymbolicTask task, Reachability reachability, List<Share> shares, Set<Integer> restored) {
         this.restored = restored;
         edgesLeft = Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
+        try {
+            copy(task, reachability, shares);
+        } catch (NoVerdictException failure) {
+            // The task has its answer, which a graph that nobody may read must not cost it.
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            markings.clear();
+        }
+    }
+
+    private void copy(SymbolicTask task, Reachability reachability, List<Share> shares) {
         for (Mode mode : task.modes) {
             int moments = reachability.moments(mode);
             boolean waits = mode.dynamics().timed() || task.model.hasAnytimeOrUrgent();

@@ -30,6 +30,9 @@ public interface Exploration {
         return List.of();
     }
 
+    /** Asks for the {@link #markings} however long they take to list. It has no effect once the states are being counted. */
+    default void wantMarkings() {}
+
     /**
      * Moves the attempt to another group with the same first member, in place and in the background. The latest call
      * wins.

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param reuse false for {@code --no-reuse}
  * @param spread the exact number of nodes to explore on, or 0 to let the scheduler choose
  * @param timeLimitMillis how long the check may take once it has begun, or 0 for no limit
+ * @param keepGraph whether each task's graph is stored before its answer is given, whatever that costs
  */
 public record CheckOptions(
         boolean reuse,
@@ -16,22 +17,28 @@ public record CheckOptions(
         long maxStates,
         boolean failFast,
         long checkpointMillis,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long timeLimitMillis) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long timeLimitMillis,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepGraph) {
     public static final CheckOptions DEFAULT = new CheckOptions(true, Method.AUTO, 0, 100_000_000_000L, false, 5_000);
 
     public CheckOptions(
             boolean reuse, Method method, int spread, long maxStates, boolean failFast, long checkpointMillis) {
-        this(reuse, method, spread, maxStates, failFast, checkpointMillis, 0);
+        this(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, false);
     }
 
     /** The limit is the job's, so jobs that differ in it still share their tasks. */
     public CheckOptions forTasks() {
-        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis);
+        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, keepGraph);
     }
 
     /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
     public CheckOptions withoutFailFast() {
-        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis);
+        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);
+    }
+
+    /** For a check that more questions are likely to follow. Without reuse, nothing is kept. */
+    public CheckOptions keepingGraph() {
+        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, reuse);
     }
 
     /** How a task that has no stored result is answered. */

@@ -20,8 +20,9 @@ public record JobOptions(
         @Nullable Long maxStates,
         @Nullable Boolean failFast,
         @Nullable Double checkpointSeconds,
-        @Nullable Double timeLimitSeconds) {
-    static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null, null);
+        @Nullable Double timeLimitSeconds,
+        @Nullable Boolean keepGraph) {
+    static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null, null, null);
 
     static JobOptions of(CheckOptions options) {
         return new JobOptions(
@@ -31,7 +32,8 @@ public record JobOptions(
                 options.maxStates(),
                 options.failFast(),
                 options.checkpointMillis() / 1000.0,
-                options.timeLimitMillis() == 0 ? null : options.timeLimitMillis() / 1000.0);
+                options.timeLimitMillis() == 0 ? null : options.timeLimitMillis() / 1000.0,
+                options.keepGraph() ? true : null);
     }
 
     /** Throws {@link IllegalArgumentException} if a value is out of range, or two contradict each other. */
@@ -49,7 +51,9 @@ public record JobOptions(
                 Objects.requireNonNullElse(maxStates, defaults.maxStates()),
                 Objects.requireNonNullElse(failFast, defaults.failFast()),
                 checkpointSeconds == null ? defaults.checkpointMillis() : millis(checkpointSeconds),
-                timeLimitSeconds == null ? 0 : millis(timeLimitSeconds));
+                timeLimitSeconds == null ? 0 : millis(timeLimitSeconds),
+                Objects.requireNonNullElse(keepGraph, defaults.keepGraph()));
+        checkArgument(options.reuse() || !options.keepGraph(), "keeping the graph needs reuse");
         if (options.method() == CheckOptions.Method.COMPOSE) {
             checkArgument(options.reuse(), "the method compose needs reuse");
             checkArgument(options.spread() == 0, "the method compose cannot be spread");

@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import com.google.common.cache.Cache;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.canonical.Numbering;
 import org.reachline.markings.MarkingDiagram;
+import org.reachline.markings.MarkingSet;
 import org.reachline.model.Model;
 import org.reachline.property.ClaimJudge;
 import org.reachline.shard.Sighting;
@@ -116,10 +118,11 @@ final class GraphQuery {
                 Multimaps.index(kept.diagrams(), MarkingDiagram::configuration);
         List<List<Integer>> switches = task.model().switchesBySource();
         List<List<Integer>> keptSwitches = keptModel.switchesBySource();
+        Cache<MarkingDiagram, MarkingSet> unpacked = KeptMarkings.newCache();
         for (int next = 0; next < shares.length; next++) {
             int index = next;
             int own = renumbering.configuration(index);
-            markings[own] = new KeptMarkings(diagrams.get(index), renumbering.places(index));
+            markings[own] = new KeptMarkings(diagrams.get(index), renumbering.places(index), unpacked);
             configurations.add(new ConfigurationQuery(
                     Conditions.of(task.model(), own, switches.get(own), Renumbering::sorted),
                     Conditions.of(

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -40,25 +39,31 @@ final class GraphReuse {
         this.memory = memory;
     }
 
-    /** Takes a complete answer, and either no diagram or all its markings. They are asked for in the background. */
-    void keep(byte[] task, Answer answer, long cpuMillis, Supplier<List<MarkingDiagram>> markings) {
-        results.inBackground(() -> {
-            List<MarkingDiagram> diagrams = markings.get();
-            if (!diagrams.isEmpty()) {
-                Dynamics dynamics = Dynamics.of(CanonicalTask.decode(task));
-                boolean composed = answer.source() == Source.COMPOSED;
-                results.storeGraph(
-                        dynamics,
-                        new KeptGraph(
-                                task,
-                                dynamics.numbering(),
-                                dynamics.claims(),
-                                answer.outcome(),
-                                composed,
-                                cpuMillis,
-                                diagrams));
-            }
-        });
+    /**
+     * Takes a complete answer, and either all its markings or no diagram. A graph without diagrams answers nothing,
+     * but makes the next task with the same dynamics want its own.
+     */
+    void keep(byte[] task, Answer answer, long cpuMillis, List<MarkingDiagram> diagrams) {
+        Dynamics dynamics = Dynamics.of(CanonicalTask.decode(task));
+        if (!diagrams.isEmpty() || results.graph(dynamics).isEmpty()) {
+            boolean composed = answer.source() == Source.COMPOSED;
+            results.storeGraph(
+                    dynamics,
+                    new KeptGraph(
+                            task,
+                            dynamics.numbering(),
+                            dynamics.claims(),
+                            answer.outcome(),
+                            composed,
+                            cpuMillis,
+                            diagrams));
+        }
+    }
+
+    boolean isKept(Task task) {
+        return results.graph(Dynamics.of(task))
+                .filter(kept -> !kept.diagrams().isEmpty())
+                .isPresent();
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task. A lack of memory costs only traces. */
@@ -72,6 +77,10 @@ final class GraphReuse {
     }
 
     private Optional<Answer> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
+        if (kept.diagrams().isEmpty()) {
+            run.wantGraph();
+            return Optional.empty();
+        }
         Tracing tracing = new Tracing(kept, run);
         try {
             GraphQuery query = new GraphQuery(task, dynamics.numbering(), kept);

@@ -38,6 +38,7 @@ final class PlannedRun implements TaskRun {
     private volatile List<Sighting> queried = List.of();
     private volatile int expectedCores = 1;
     private @Nullable ComposedGraph composedGraph;
+    private boolean graphWanted;
     private SpareCore spareCore = SpareCore.NONE;
 
     /** What a core of the first member is kept for, and from which size of the group on. */
@@ -169,6 +170,9 @@ final class PlannedRun implements TaskRun {
         Exploration started = exploration;
         if (started == null) {
             started = explorer.apply(searchGroup());
+            if (graphWanted) {
+                started.wantMarkings();
+            }
             synchronized (this) {
                 exploration = started;
                 resize(members);
@@ -187,6 +191,11 @@ final class PlannedRun implements TaskRun {
 
     Answer awaitExploration() {
         return new Answer(explore().outcome().join(), Source.EXPLORED, List.of());
+    }
+
+    /** Says, before the search starts, that the graph is to be kept whatever that costs. */
+    void wantGraph() {
+        graphWanted = true;
     }
 
     /** Takes the graph of a composition that has answered. */

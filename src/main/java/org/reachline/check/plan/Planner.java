@@ -1,12 +1,12 @@
 package org.reachline.check.plan;
 
-import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -24,6 +24,7 @@ import org.reachline.compose.KeptStates;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
@@ -84,7 +85,11 @@ public final class Planner implements AutoCloseable {
 
     /** Returns the stored answer, if there is one and the options allow it. May block. */
     public Optional<Answer> stored(byte[] task, CheckOptions options) {
-        return mayShareResults(options) ? results.outcome(task).map(Answer::reusing) : Optional.empty();
+        return mayShareResults(options)
+                ? results.outcome(task)
+                        .filter(_ -> !options.keepGraph() || graphs.isKept(CanonicalTask.decode(task)))
+                        .map(Answer::reusing)
+                : Optional.empty();
     }
 
     /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
@@ -137,12 +142,15 @@ public final class Planner implements AutoCloseable {
         if (!options.reuse()) {
             return judged(CanonicalTask.decode(task), run.awaitExploration());
         }
+        if (options.keepGraph()) {
+            run.wantGraph();
+        }
         CompletableFuture<Optional<Answer>> stored =
                 CompletableFuture.supplyAsync(() -> stored(task, options), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
             Answer answer = answer(task, options, run);
-            return stored.join().orElseGet(() -> keep(task, answer, run));
+            return stored.join().orElseGet(() -> keep(task, answer, options, run));
         } catch (RuntimeException failure) {
             run.stopExploring();
             return stored.join().orElseThrow(() -> failure);
@@ -184,7 +192,7 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer keep(byte[] task, Answer answer, PlannedRun run) {
+    private Answer keep(byte[] task, Answer answer, CheckOptions options, PlannedRun run) {
         Outcome outcome = answer.outcome();
         boolean computed = answer.source() != Source.STORED;
         long cpuMillis =
@@ -192,9 +200,12 @@ public final class Planner implements AutoCloseable {
         if (outcome.definitive()) {
             results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
         }
-        if (outcome.complete() && computed && cpuMillis >= leastKeptMillis) {
-            graphs.keep(task, answer, cpuMillis, run.markings());
-            run.composedGraph().ifPresent(graph -> stages.keep(CanonicalTask.decode(task), graph));
+        if (outcome.complete() && computed && (options.keepGraph() || cpuMillis >= leastKeptMillis)) {
+            Executor writer = options.keepGraph() ? Runnable::run : results::inBackground;
+            Supplier<List<MarkingDiagram>> markings = run.markings();
+            writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
+            run.composedGraph()
+                    .ifPresent(graph -> writer.execute(() -> stages.keep(CanonicalTask.decode(task), graph)));
         }
         return answer;
     }
@@ -203,6 +214,7 @@ public final class Planner implements AutoCloseable {
         TaskProfile profile = TaskProfile.of(task);
         CompletableFuture<Optional<Forecast>> forecast =
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
+        Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
         Optional<Answer> queried = graphs.answer(task, run);
         if (queried.isPresent()) {
             Answer known = queried.orElseThrow();
@@ -210,7 +222,7 @@ public final class Planner implements AutoCloseable {
                     ? known
                     : composeForPaths(task, run).orElse(known);
         }
-        return race(task, profile, forecast.join(), options, run);
+        return race(task, profile, forecast.join(), knownStates, options, run);
     }
 
     /** A search would seek the paths in the same way and memory that have failed, but composition may need far less. */
@@ -225,10 +237,14 @@ public final class Planner implements AutoCloseable {
     }
 
     private Answer race(
-            Task task, TaskProfile profile, Optional<Forecast> forecast, CheckOptions options, PlannedRun run) {
+            Task task,
+            TaskProfile profile,
+            Optional<Forecast> forecast,
+            Supplier<Map<Integer, KeptStates.Known>> known,
+            CheckOptions options,
+            PlannedRun run) {
         MethodRace race =
                 new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
-        Supplier<Map<Integer, KeptStates.Known>> known = Suppliers.memoize(() -> stages.known(task));
         Answer answer = race.decide(budget -> compose(task, known.get(), run, budget));
         run.stopExploring();
         if (answer.outcome().complete() && answer.restored().isEmpty()) {

@@ -1,7 +1,11 @@
 package org.reachline.check.plan;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.reachline.canonical.Numbering;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.compose.KeptStates;
@@ -19,33 +23,40 @@ final class StageReuse {
         this.results = results;
     }
 
-    /** Does its work in the background. */
+    /** Blocks until they are stored. */
     void keep(Task task, ComposedGraph graph) {
-        results.inBackground(() -> {
-            for (Stage stage : Stage.of(task)) {
-                Map<Integer, KeptStates> states = new HashMap<>();
-                stage.configurations().forEach(index -> graph.states(index).ifPresent(own -> states.put(index, own)));
-                if (states.size() == stage.configurations().size()) {
-                    results.storeStage(stage, new KeptStage(stage.numbering(), states));
-                }
+        for (Stage stage : Stage.of(task)) {
+            Map<Integer, KeptStates> states = new HashMap<>();
+            stage.configurations().forEach(index -> graph.states(index).ifPresent(own -> states.put(index, own)));
+            if (states.size() == stage.configurations().size()) {
+                results.storeStage(stage, new KeptStage(stage.numbering(), states));
             }
-        });
+        }
     }
 
-    /** Returns the known states of some configurations. May block. */
-    Map<Integer, KeptStates.Known> known(Task task) {
+    /** Looks up all stages at once, and gives the known states of some configurations. The supplier may block. */
+    Supplier<Map<Integer, KeptStates.Known>> lookUp(Task task, Executor executor) {
+        List<CompletableFuture<Map<Integer, KeptStates.Known>>> stages = Stage.of(task).stream()
+                .map(stage -> CompletableFuture.supplyAsync(() -> known(stage), executor))
+                .toList();
+        return () -> {
+            Map<Integer, KeptStates.Known> known = new HashMap<>();
+            stages.forEach(stage -> known.putAll(stage.join()));
+            return known;
+        };
+    }
+
+    private Map<Integer, KeptStates.Known> known(Stage stage) {
         Map<Integer, KeptStates.Known> known = new HashMap<>();
-        for (Stage stage : Stage.of(task)) {
-            results.stage(stage).ifPresent(kept -> {
-                Renumbering renumbering = new Renumbering(kept.numbering(), stage.numbering());
-                kept.states().forEach((index, states) -> {
-                    Share share = renumbering.share(index, states.share());
-                    known.put(
-                            renumbering.configuration(index),
-                            new KeptStates.Known(states, share, renumbering.places(index)));
-                });
+        results.stage(stage).ifPresent(kept -> {
+            Renumbering renumbering = new Renumbering(kept.numbering(), stage.numbering());
+            kept.states().forEach((index, states) -> {
+                Share share = renumbering.share(index, states.share());
+                known.put(
+                        renumbering.configuration(index),
+                        new KeptStates.Known(states, share, renumbering.places(index)));
             });
-        }
+        });
         return known;
     }
 }

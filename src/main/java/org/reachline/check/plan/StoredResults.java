@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.reachline.store.Cbor;
+import org.reachline.store.PiecewiseStore;
 import org.reachline.store.Store;
 import org.reachline.task.Outcome;
 
@@ -21,22 +22,29 @@ import org.reachline.task.Outcome;
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] GRAPH = "graph 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] STAGE = "stage 2 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] GRAPH = "graph 2 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
+
+    private static final int PIECE_BYTES = 4 << 20;
 
     private final WriteBehind store;
 
+    /** For graphs and stages. */
+    private final Store pieces;
+
     StoredResults(Store store) {
         this.store = new WriteBehind(store);
+        pieces = new PiecewiseStore(store, PIECE_BYTES);
     }
 
     Optional<Outcome> outcome(byte[] task) {
         return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
     }
 
+    /** A graph with diagrams may have replaced one without. */
     Optional<KeptGraph> graph(Dynamics dynamics) {
-        return store.get(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
+        return pieces.getLatest(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
     }
 
     /** Runs work that ends in {@link #storeGraph} or {@link #storeStage}, and that closing waits for. */
@@ -46,16 +54,16 @@ final class StoredResults implements AutoCloseable {
 
     /** Blocks until it is stored. */
     void storeGraph(Dynamics dynamics, KeptGraph graph) {
-        store.putNow(Bytes.concat(GRAPH, dynamics.bytes()), Cbor.write(graph));
+        pieces.put(Bytes.concat(GRAPH, dynamics.bytes()), Cbor.write(graph));
     }
 
     Optional<StageReuse.KeptStage> stage(Stage stage) {
-        return store.get(Bytes.concat(STAGE, stage.key())).map(bytes -> Cbor.read(bytes, StageReuse.KeptStage.class));
+        return pieces.get(Bytes.concat(STAGE, stage.key())).map(bytes -> Cbor.read(bytes, StageReuse.KeptStage.class));
     }
 
     /** Blocks until it is stored. */
     void storeStage(Stage stage, StageReuse.KeptStage kept) {
-        store.putNow(Bytes.concat(STAGE, stage.key()), Cbor.write(kept));
+        pieces.put(Bytes.concat(STAGE, stage.key()), Cbor.write(kept));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */

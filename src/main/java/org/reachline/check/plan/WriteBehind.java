@@ -30,22 +30,18 @@ final class WriteBehind implements AutoCloseable {
 
     void put(byte[] key, byte[] value) {
         pending.put(ByteBuffer.wrap(key), value);
-        execute(() -> putNow(key, value));
+        execute(() -> {
+            try {
+                store.put(key, value);
+            } finally {
+                pending.remove(ByteBuffer.wrap(key), value);
+            }
+        });
     }
 
     /** Runs work on a writer's thread. */
     void execute(Runnable work) {
         writers.execute(work);
-    }
-
-    /** Writes on the caller's thread. */
-    void putNow(byte[] key, byte[] value) {
-        pending.put(ByteBuffer.wrap(key), value);
-        try {
-            store.put(key, value);
-        } finally {
-            pending.remove(ByteBuffer.wrap(key), value);
-        }
     }
 
     /** Waits until the values so far are stored. */

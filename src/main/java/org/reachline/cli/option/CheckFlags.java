@@ -46,8 +46,14 @@ public final class CheckFlags {
             description = "End a model's check without a verdict this long after it began, with what it has found.")
     private @Nullable Double timeLimitSeconds;
 
+    @Option(
+            names = "--keep-graph",
+            description = "Keep the graph in the store for queries and edits, even where that slows the check.")
+    private boolean keepGraph;
+
     public CheckOptions options() {
-        return new JobOptions(!noReuse, method, spread, maxStates, failFast, checkpointSeconds, timeLimitSeconds)
+        return new JobOptions(
+                        !noReuse, method, spread, maxStates, failFast, checkpointSeconds, timeLimitSeconds, keepGraph)
                 .resolve();
     }
 }

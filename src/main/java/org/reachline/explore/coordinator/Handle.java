@@ -23,6 +23,7 @@ final class Handle implements Exploration {
     private volatile boolean suspending;
     private volatile boolean paused;
     private volatile boolean spareCore;
+    private volatile boolean markingsWanted;
     private volatile List<MarkingDiagram> markings = List.of();
 
     /** The outcome is held back until {@code freed} completes. */
@@ -50,6 +51,11 @@ final class Handle implements Exploration {
     @Override
     public List<MarkingDiagram> markings() {
         return markings;
+    }
+
+    @Override
+    public void wantMarkings() {
+        markingsWanted = true;
     }
 
     @Override
@@ -87,6 +93,10 @@ final class Handle implements Exploration {
 
     boolean hasSpareCore() {
         return spareCore;
+    }
+
+    boolean wantsMarkings() {
+        return markingsWanted;
     }
 
     boolean suspending() {

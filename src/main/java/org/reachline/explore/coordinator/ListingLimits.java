@@ -1,39 +1,46 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.encoding.PackedGraphs;
 import org.reachline.explore.message.Order;
-import org.reachline.model.Model;
-import org.reachline.model.Switch;
-import org.reachline.task.Task;
 
 /** How much the owners of a finished search may spend on the diagrams of their markings, which the answer waits for. */
 final class ListingLimits {
-    /** All the diagrams travel in one message, and are stored as one value. */
-    private static final int MOST_BYTES = 24 << 20;
+    /** So many take about 20 ms. */
+    private static final long FEW_MARKINGS = 1 << 16;
 
-    private static final long FEW_MARKINGS = 1 << 18;
+    /** Listing a marking takes about 200 ns. With one for this much of the search, that adds at most 7%. */
+    private static final long NANOS_PER_MARKING = 3_000;
 
-    /** An owner lists one more marking for this much of its search. That takes about 8% as long. */
-    private static final long NANOS_PER_MARKING = 1_500;
+    /** The diagrams pass through the coordinator, at about 30 ms a megabyte. */
+    private static final int MOST_BYTES = 8 << 20;
 
-    /** Single states are found so fast that listing adds a third. That is paid only if the task asks something of them. */
-    private static final long NANOS_PER_PACKED_STATE = 200;
+    /** Tells beforehand whether the diagrams would be too large. */
+    private static final int MARKINGS_PER_BYTE = 2;
 
-    /** The fullest of several owners may have this many times its part. */
+    /** With these, no report of an owner or of a branch of the tree exceeds the largest message. */
+    private static final int MOST_WANTED_BYTES = 96 << 20;
+
+    private static final int MOST_WANTED_BYTES_OF_ONE = 48 << 20;
+
+    /** The fullest of several owners may have this many times its part of the bytes. */
     private static final int IMBALANCE = 2;
 
     private ListingLimits() {}
 
-    static Order.ListMarkings of(Task task, long busyNanos, int owners) {
-        long nanos =
-                PackedGraphs.canPack(task) && asksOfMarkings(task.model()) ? NANOS_PER_PACKED_STATE : NANOS_PER_MARKING;
-        long imbalance = Math.min(owners, IMBALANCE);
+    /** For a graph that may never be read. The owners have been busy for some time in all. */
+    static Order.ListMarkings ifCheap(long busyNanos, int owners) {
+        int bytes = partOf(MOST_BYTES, owners);
         return new Order.ListMarkings(
-                FEW_MARKINGS + imbalance * busyNanos / owners / nanos, (int) (imbalance * MOST_BYTES / owners));
+                Math.min(FEW_MARKINGS + busyNanos / owners / NANOS_PER_MARKING, (long) MARKINGS_PER_BYTE * bytes),
+                bytes);
     }
 
-    private static boolean asksOfMarkings(Model model) {
-        return model.configurations().stream().anyMatch(net -> !net.invariants().isEmpty())
-                || model.switches().stream().anyMatch(change -> change.target() == Switch.OUTSIDE);
+    /** For a graph that is known to be wanted. */
+    static Order.ListMarkings ifPossible(int owners) {
+        return new Order.ListMarkings(
+                Long.MAX_VALUE, Math.min(partOf(MOST_WANTED_BYTES, owners), MOST_WANTED_BYTES_OF_ONE));
+    }
+
+    private static int partOf(int bytes, int owners) {
+        return bytes / owners * Math.min(owners, IMBALANCE);
     }
 }

@@ -351,8 +351,9 @@ final class SearchController {
             parts.waves()
                     .send(
                             owners,
-                            ListingLimits.of(
-                                    session.space().task(), parts.ledger().busyNanos(), owners.size()),
+                            parts.handle().wantsMarkings()
+                                    ? ListingLimits.ifPossible(owners.size())
+                                    : ListingLimits.ifCheap(parts.ledger().busyNanos(), owners.size()),
                             _ -> count());
         } else {
             count();

@@ -177,6 +177,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public void wantMarkings() {
+            exploration.wantMarkings();
+        }
+
+        @Override
         public void resize(List<Assignment.Member> members) {
             exploration.resize(members);
         }

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,26 @@ final class GraphReuseTest {
     private static final int EDITS_PER_CHAIN = 6;
     private static final CheckOptions ON_THREE_OWNERS =
             new CheckOptions(true, CheckOptions.Method.AUTO, 1, Long.MAX_VALUE, false, 5_000);
+
+    /** It has too many markings, for its time, to be kept unasked. */
+    private static final String COUNTERS = """
+                module Counter {
+                  place left = 59, done
+                  transition count : left -> done
+                }
+                module Timer {
+                  place running = 1
+                  transition restart : running%s -> running
+                }
+                configuration Line {
+                  instance a : Counter
+                  instance b : Counter
+                  instance c : Counter
+                  instance t : Timer
+                  invariant few : a.done + b.done + c.done < %d
+                }
+                initial Line
+                """;
 
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final MemoryStore store = new MemoryStore();
@@ -182,27 +204,9 @@ final class GraphReuseTest {
     @ParameterizedTest
     @CsvSource({"COMPOSE, '[1, 2]'", "COMPOSE, ''", "EXPLORE, '[1, 2]'", "EXPLORE, ''"})
     void aGraphOfEitherMethodGivesADeepCounterexample(CheckOptions.Method method, String window) {
-        String counters = """
-                module Counter {
-                  place left = 59, done
-                  transition count : left -> done
-                }
-                module Timer {
-                  place running = 1
-                  transition restart : running%s -> running
-                }
-                configuration Line {
-                  instance a : Counter
-                  instance b : Counter
-                  instance c : Counter
-                  instance t : Timer
-                  invariant few : a.done + b.done + c.done < %d
-                }
-                initial Line
-                """;
-        Task holding = Task.of(Models.parse(counters.formatted(window, 178)));
-        Task failing = Task.of(Models.parse(counters.formatted(window, 177)));
-        Outcome whole = plan(CanonicalTask.of(holding).bytes(), forcing(method), store, memory)
+        Task holding = Task.of(Models.parse(COUNTERS.formatted(window, 178)));
+        Task failing = Task.of(Models.parse(COUNTERS.formatted(window, 177)));
+        Outcome whole = plan(CanonicalTask.of(holding).bytes(), forcing(method).keepingGraph(), store, memory)
                 .outcome();
         Answer found = plan(failing, memory);
 
@@ -214,6 +218,44 @@ final class GraphReuseTest {
         assertThat(found.outcome().witnesses())
                 .singleElement()
                 .satisfies(witness -> assertThat(witness.moves()).hasSizeGreaterThanOrEqualTo(177));
+    }
+
+    @Test
+    void aGraphThatWasTooCostlyToKeepIsKeptOnceItsQuestionsHaveChanged() {
+        byte[] first = CanonicalTask.of(Task.of(Models.parse(COUNTERS.formatted("", 178))))
+                .bytes();
+        FakeExploration unlisted = new FakeExploration(1);
+        unlisted.outcome()
+                .complete(plan(first, CheckOptions.DEFAULT, Store.NONE, memory).outcome());
+        try (Planner planner = new Planner(store, memory, 0, 0)) {
+            planner.start(first, forcing(CheckOptions.Method.EXPLORE), LocalExplorer.group(1), _ -> unlisted)
+                    .answer()
+                    .join();
+        }
+
+        // With no memory of their own, these planners cannot compose.
+        assertThat(IntStream.of(179, 180)
+                        .mapToObj(limit -> plan(Task.of(Models.parse(COUNTERS.formatted("", limit))), new MemoryPool(0))
+                                .source()))
+                .containsExactly(Source.EXPLORED, Source.STORED);
+    }
+
+    @Test
+    void aStoredResultDoesNotStandInForAGraphThatIsToBeKept() {
+        byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
+        CheckOptions keeping = CheckOptions.DEFAULT.keepingGraph();
+        try (Planner planner = new Planner(store, memory, Long.MAX_VALUE, 0)) {
+            Function<CheckOptions, Source> source = options -> planner.start(
+                            task, options, LocalExplorer.group(1), _ -> explorer.start(task, options, 1))
+                    .answer()
+                    .join()
+                    .source();
+
+            assertThat(Stream.of(CheckOptions.DEFAULT, CheckOptions.DEFAULT, keeping, keeping)
+                            .map(source)
+                            .map(Source.STORED::equals))
+                    .containsExactly(false, true, false, true);
+        }
     }
 
     @Test

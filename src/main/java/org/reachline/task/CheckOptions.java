@@ -36,11 +36,6 @@ public record CheckOptions(
         return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);
     }
 
-    /** For a check that more questions are likely to follow. Without reuse, nothing is kept. */
-    public CheckOptions keepingGraph() {
-        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, reuse);
-    }
-
     /** How a task that has no stored result is answered. */
     public enum Method {
         AUTO,

@@ -9,7 +9,8 @@ import org.reachline.model.Model;
  * model lead {@link Switch#OUTSIDE}. Engines ignore names, locations and the model's initial configuration.
  *
  * @param seeksStandstill whether the answer must tell of a {@link Goal.Kind#STANDSTILL}
- * @param claims each needs a {@link Verdict}; a task that has any has one entry, and no switch that leads outside
+ * @param claims each needs a {@link Verdict}; a task that has any has one entry. It has no switch that leads outside,
+ *     unless it only counts the states with some markings.
  */
 public record Task(Model model, List<Integer> entries, boolean seeksStandstill, List<Claim> claims) {
     public Task {

@@ -22,6 +22,7 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
@@ -38,7 +39,7 @@ final class Agenda {
     private static final int MAX_TASKS_UNDER_WAY = 1024;
 
     private final Model model;
-    private final List<Claim> claims;
+    private final PartClaims claims;
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
@@ -73,11 +74,11 @@ final class Agenda {
     record Item(Set<Integer> entries, boolean needed) {}
 
     Agenda(BuiltInProperties properties, List<Claim> claims, TraceBudget traces) {
-        this.claims = claims;
         this.traces = traces;
         this.properties = properties;
         model = properties.watchedModel();
-        groups = new KeepGroups(model, !claims.isEmpty());
+        this.claims = new PartClaims(model, claims);
+        groups = new KeepGroups(model, this.claims.needWholeGraph());
         interpreter = new Interpreter(model);
         standstills = new StandstillSearch(model, interpreter);
         confirmations = new Confirmations(model, groups, interpreter, traces);
@@ -105,6 +106,11 @@ final class Agenda {
         Routes routes =
                 confirmations.routesTo(findings.stream().map(Witness::entry).toList());
         return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings);
+    }
+
+    /** Returns a verdict for each claim, given the {@link #cover}. */
+    List<Verdict> verdicts(List<PartAnswer> cover) {
+        return claims.join(cover, confirmations::routesTo);
     }
 
     /** Notes that a part's answer is not stored, and so will take a while. */

@@ -247,7 +247,7 @@ final class JobDriver implements Job {
         TimeLocks timeLocks = TimeLocks.in(parsed, answers, this::yieldToEnd);
         reported =
                 Stream.concat(reported.stream(), timeLocks.witnesses().stream()).toList();
-        return new Verdicts(parsed, answers, agenda.counterexamples(reported))
+        return new Verdicts(parsed, answers, agenda.counterexamples(reported), agenda.verdicts(answers))
                 .result(label, work, properties, timeLocks);
     }
 

@@ -25,13 +25,13 @@ final class KeepGroups {
     /** For each configuration, the one that names its group. */
     private final int[] groups;
 
-    /** Claims speak of the whole graph, so in a model that has any, every switch joins. */
-    KeepGroups(Model model, boolean hasClaims) {
+    /** If {@code whole}, every switch joins. */
+    KeepGroups(Model model, boolean whole) {
         this.model = model;
         switchesFrom = model.switchesBySource();
         DisjointSets joined = new DisjointSets(model.configurations().size());
         for (Switch change : model.switches()) {
-            if (hasClaims || !change.kept().isEmpty()) {
+            if (whole || !change.kept().isEmpty()) {
                 joined.join(change.source(), change.target());
             }
         }

@@ -16,7 +16,6 @@ import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
 import org.reachline.check.Source;
 import org.reachline.compose.ComponentUse;
-import org.reachline.model.Claim;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -37,7 +36,7 @@ import org.reachline.task.Witness;
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
     /** {@code deadEnds} is null unless standstills are sought. It accepts the exits' targets that can never move. */
     static ModelPart cut(
-            Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds, List<Claim> claims) {
+            Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds, PartClaims claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -54,10 +53,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
         Task task = new Task(
-                cut,
-                entries.stream().map(positions::get).toList(),
-                deadEnds != null,
-                claims.stream().map(claim -> claim.select(configurations)).toList());
+                cut, entries.stream().map(positions::get).toList(), deadEnds != null, claims.of(configurations));
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 

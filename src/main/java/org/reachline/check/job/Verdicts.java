@@ -35,10 +35,14 @@ final class Verdicts {
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
-    Verdicts(ParsedModel parsed, List<PartAnswer> answers, Map<Goal, Counterexample> counterexamples) {
+    Verdicts(
+            ParsedModel parsed,
+            List<PartAnswer> answers,
+            Map<Goal, Counterexample> counterexamples,
+            List<Verdict> own) {
         this.parsed = parsed;
         this.counterexamples = counterexamples;
-        own = answers.stream().flatMap(answer -> answer.verdicts().stream()).toList();
+        this.own = own;
         ListMultimap<Integer, Counterexample> found = ArrayListMultimap.create();
         counterexamples.forEach((goal, counterexample) -> {
             if (counterexample.kind() != Counterexample.Kind.PROPERTY) {

@@ -25,6 +25,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.markings.MarkingDiagram;
+import org.reachline.model.Claim;
 import org.reachline.shard.Sighting;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
@@ -140,26 +141,28 @@ public final class Planner implements AutoCloseable {
      * does not wait for the look-up.
      */
     private Answer answerUnlessStored(byte[] task, CheckOptions options, PlannedRun run) {
+        Task decoded = CanonicalTask.decode(task);
         if (!options.reuse()) {
-            return judged(CanonicalTask.decode(task), run.awaitExploration());
+            return judged(decoded, run.awaitExploration());
         }
-        if (options.keepGraph()) {
+        // A query is seldom the last.
+        boolean keepGraph = options.keepGraph() || decoded.claims().stream().anyMatch(Claim.Count.class::isInstance);
+        if (keepGraph) {
             run.wantGraph();
         }
         CompletableFuture<Optional<Answer>> stored =
                 CompletableFuture.supplyAsync(() -> stored(task, options), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
-            Answer answer = answer(task, options, run);
-            return stored.join().orElseGet(() -> keep(task, answer, options, run));
+            Answer answer = answer(decoded, options, run);
+            return stored.join().orElseGet(() -> keep(task, answer, keepGraph, run));
         } catch (RuntimeException failure) {
             run.stopExploring();
             return stored.join().orElseThrow(() -> failure);
         }
     }
 
-    private Answer answer(byte[] bytes, CheckOptions options, PlannedRun run) {
-        Task task = CanonicalTask.decode(bytes);
+    private Answer answer(Task task, CheckOptions options, PlannedRun run) {
         CompletableFuture<Map<String, Long>> lookUp =
                 CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
@@ -193,7 +196,7 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer keep(byte[] task, Answer answer, CheckOptions options, PlannedRun run) {
+    private Answer keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
         boolean computed = answer.source() != Source.STORED;
         long cpuMillis =
@@ -201,8 +204,8 @@ public final class Planner implements AutoCloseable {
         if (outcome.definitive()) {
             results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
         }
-        if (outcome.complete() && computed && (options.keepGraph() || cpuMillis >= leastKeptMillis)) {
-            Executor writer = options.keepGraph() ? Runnable::run : results::inBackground;
+        if (outcome.complete() && computed && (keepGraph || cpuMillis >= leastKeptMillis)) {
+            Executor writer = keepGraph ? Runnable::run : results::inBackground;
             Supplier<List<MarkingDiagram>> markings = run.markings();
             writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
             run.composedGraph()

@@ -206,7 +206,7 @@ final class GraphReuseTest {
     void aGraphOfEitherMethodGivesADeepCounterexample(CheckOptions.Method method, String window) {
         Task holding = Task.of(Models.parse(COUNTERS.formatted(window, 178)));
         Task failing = Task.of(Models.parse(COUNTERS.formatted(window, 177)));
-        Outcome whole = plan(CanonicalTask.of(holding).bytes(), forcing(method).keepingGraph(), store, memory)
+        Outcome whole = plan(CanonicalTask.of(holding).bytes(), keeping(method), store, memory)
                 .outcome();
         Answer found = plan(failing, memory);
 
@@ -243,7 +243,7 @@ final class GraphReuseTest {
     @Test
     void aStoredResultDoesNotStandInForAGraphThatIsToBeKept() {
         byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
-        CheckOptions keeping = CheckOptions.DEFAULT.keepingGraph();
+        CheckOptions keeping = keeping(CheckOptions.Method.AUTO);
         try (Planner planner = new Planner(store, memory, Long.MAX_VALUE, 0)) {
             Function<CheckOptions, Source> source = options -> planner.start(
                             task, options, LocalExplorer.group(1), _ -> explorer.start(task, options, 1))
@@ -295,6 +295,10 @@ final class GraphReuseTest {
 
     private static CheckOptions forcing(CheckOptions.Method method) {
         return new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000);
+    }
+
+    private static CheckOptions keeping(CheckOptions.Method method) {
+        return new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000, 0, true);
     }
 
     private static void flipABitOfOneOfTheNewest(Path folder, Random random) {

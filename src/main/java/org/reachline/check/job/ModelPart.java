@@ -34,9 +34,17 @@ import org.reachline.task.Witness;
  * @param switches the model's index of each switch of the task
  */
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
-    /** {@code deadEnds} is null unless standstills are sought. It accepts the exits' targets that can never move. */
+    /**
+     * @param deadEnds is null unless standstills are sought. It accepts the exits' targets that can never move.
+     * @param seeksTimeLock accepts the configurations in which a time lock is a finding
+     */
     static ModelPart cut(
-            Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds, PartClaims claims) {
+            Model model,
+            KeepGroups groups,
+            Set<Integer> entries,
+            @Nullable IntPredicate deadEnds,
+            IntPredicate seeksTimeLock,
+            PartClaims claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -53,7 +61,11 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
         Task task = new Task(
-                cut, entries.stream().map(positions::get).toList(), deadEnds != null, claims.of(configurations));
+                cut,
+                entries.stream().map(positions::get).toList(),
+                deadEnds != null,
+                configurations.stream().anyMatch(seeksTimeLock::test),
+                claims.of(configurations));
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 

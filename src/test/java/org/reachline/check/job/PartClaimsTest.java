@@ -48,7 +48,8 @@ final class PartClaimsTest {
                 check(checker, sources, keeping);
 
                 Result.Complete queried = check(checker, sources.withQuery(formula), CheckOptions.DEFAULT);
-                Result.Complete whole = check(checker, sources.withQuery("(%1$s) and EF (%1$s)".formatted(formula)), AFRESH);
+                Result.Complete whole =
+                        check(checker, sources.withQuery("(%1$s) and EF (%1$s)".formatted(formula)), AFRESH);
 
                 PropertyResult count = queried.properties().getLast();
                 assertThat(count.value())

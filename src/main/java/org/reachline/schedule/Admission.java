@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 /**
  * Chooses the tasks that run, and gives each the fewest cores that it can run on.
  *
- * <p>Running tasks carry on. The critical ones start next, longest first: those that cannot end on one core by the time
- * that all others could. The other needed tasks follow in {@link FairOrder}, with {@link Preemption} for those that have
- * waited too long. Speculative ones take what is left.
+ * <p>Running tasks carry on, and those that a fault has stopped resume. The critical ones start next, longest
+ * first: those that cannot end on one core by the time that all others could. The other needed tasks follow in
+ * {@link FairOrder}, with {@link Preemption} for those that have waited too long. Speculative ones take what is left.
  */
 final class Admission {
     /** A task is critical if one core would take this much of the time in which all tasks could end. */
@@ -30,22 +30,41 @@ final class Admission {
     private final Optional<Grant> starved;
     private int freeCores;
 
-    private Admission(List<Grant> needed, Capacity capacity) {
-        this.needed = needed;
+    private Admission(List<Grant> grants, Capacity capacity) {
+        needed = grants.stream().filter(grant -> grant.demand.needed()).toList();
         this.capacity = capacity;
         starved = Preemption.longestStarved(needed);
         freeCores = capacity.cores();
     }
 
     static void admit(List<Grant> grants, Capacity capacity) {
-        Admission admission = new Admission(
-                grants.stream().filter(grant -> grant.demand.needed()).toList(), capacity);
+        Admission admission = new Admission(grants, capacity);
         admission.needed.forEach(grant -> admission.give(grant, Math.min(grant.leastCores, grant.demand.heldCores())));
+        admission.needed.forEach(admission::resume);
         admission.growForMemory(false);
         admission.startWaiting();
         admission.growForMemory(true);
         admission.speculate(
                 grants.stream().filter(grant -> !grant.demand.needed()).toList());
+    }
+
+    /** Starts the groups that have left room for others to grow, if that room would now stay idle. */
+    static void startOnIdleCores(List<Grant> grants, Capacity capacity) {
+        Admission admission = new Admission(grants, capacity);
+        admission.freeCores -= Grant.coresOf(grants);
+        for (Grant grant : FairOrder.ofWaiting(admission.needed)) {
+            if (admission.starved.isEmpty() && !grant.demand.running() && grant.leastCores <= admission.freeCores) {
+                admission.give(grant, grant.leastCores);
+            }
+        }
+    }
+
+    /** A task whose attempt has failed takes its place again, also if the lost node leaves it a little short. */
+    private void resume(Grant grant) {
+        int cores = Math.min(grant.leastCores, grant.demand.lostCores());
+        if (cores > 0 && freeCores * Grant.MEMORY_MARGIN >= cores) {
+            give(grant, Math.min(cores, freeCores));
+        }
     }
 
     /**
@@ -68,19 +87,19 @@ final class Admission {
         }
     }
 
-    /** A group lets a starved one go first, and leaves the running ones room to double, or it would soon be suspended. */
+    /** A group lets a starved one go first, and leaves the running ones room to grow by half, or it would soon be suspended. */
     private boolean mayStart(Grant waiter) {
         if (waiter.demand.running()) {
             return false;
         }
-        if (waiter.leastCores == 1) {
+        if (waiter.leastCores == 1 || waiter.demand.lostCores() > 0) {
             return true;
         }
         int groupCores = needed.stream()
                 .filter(grant -> grant.leastCores > 1)
                 .mapToInt(grant -> grant.cores)
                 .sum();
-        return starved.isEmpty() && waiter.leastCores + groupCores <= freeCores;
+        return starved.isEmpty() && waiter.leastCores + groupCores / 2 <= freeCores;
     }
 
     /** While a starved task cannot yet be given its cores, those that come free are kept for it. */

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * <ol>
  *   <li>{@link Admission} chooses the tasks that run, on the fewest cores that each can have.
- *   <li>{@link Widening} gives the other cores to those that would end last, as far as they say that they can use them.
+ *   <li>{@link Widening} gives the other cores to those that would end late and gain from them, as far as they can use them.
  *   <li>{@link Hysteresis} leaves out the changes of group that cost more than they gain.
  * </ol>
  *
@@ -28,6 +28,7 @@ public final class Allocator {
         List<Grant> admitted = grants.stream().filter(grant -> grant.cores > 0).toList();
         Widening.share(admitted, capacity);
         Hysteresis.settle(admitted, capacity);
+        Admission.startOnIdleCores(grants, capacity);
         return grants.stream().mapToInt(grant -> grant.cores).toArray();
     }
 }

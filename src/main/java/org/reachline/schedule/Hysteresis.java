@@ -12,7 +12,16 @@ final class Hysteresis {
     /** A group keeps its size for this many moves' time, unless a task cannot do without its cores. */
     private static final int STEADY_MOVES = 4;
 
-    /** A move must gain this many times what it costs. */
+    /** And for this many, not counting the time of its states on the wire, if a group would double. */
+    private static final int LEAST_STEADY_MOVES = 2;
+
+    /** A move holds up the whole group, so a group grows by this factor at least. */
+    private static final double LEAST_GROWTH = 1.25;
+
+    /** A group gives cores to another if it has this many times as large a part of its target. */
+    private static final int LEAST_IMBALANCE = 4;
+
+    /** A move must gain this many times what it costs, unless idle cores double the group. */
     private static final int GAIN_MOVES = 2;
 
     /** A task, and the cores that it would have if moves were free. */
@@ -51,17 +60,24 @@ final class Hysteresis {
     static void settle(List<Grant> admitted, Capacity capacity) {
         Hysteresis hysteresis = new Hysteresis(admitted, capacity);
         hysteresis.shrinkUntilFree(hysteresis.donors, 0);
+        admitted.forEach(hysteresis::restore);
         hysteresis.targets.stream().filter(target -> target.surplus() < 0).forEach(hysteresis::growToTarget);
         hysteresis.targets.forEach(target -> hysteresis.grow(target.grant, target.grant.usefulCores, List.of()));
     }
 
-    /** A donor gives way only if the two are further from their targets than two steps of growth. */
+    /** A group that a fault has ended forms again, as far as its cores are still free. */
+    private void restore(Grant grant) {
+        int more = Math.max(0, Math.min(grant.demand.lostCores() - grant.cores, freeCores));
+        grant.cores += more;
+        freeCores -= more;
+    }
+
+    /** A donor gives way only if the two are far from their targets, since both must move. */
     private void growToTarget(Target receiver) {
         List<Target> willing = donors.stream()
                 .filter(donor ->
                         donor.surplus() > 0 && mayMove(donor.grant, receiver.cores >= 2 * receiver.grant.cores))
-                .filter(donor -> !donor.grant.demand.needed()
-                        || donor.ratio() >= Grant.LEAST_GROWTH * Grant.LEAST_GROWTH * receiver.ratio())
+                .filter(donor -> !donor.grant.demand.needed() || donor.ratio() >= LEAST_IMBALANCE * receiver.ratio())
                 .toList();
         grow(receiver.grant, receiver.cores, willing);
     }
@@ -90,18 +106,20 @@ final class Hysteresis {
 
     private boolean pays(Grant grant, int cores) {
         double before = grant.millisOn(grant.cores);
-        double after = grant.millisOn(cores);
-        return movesAnyway(grant)
-                ? before > capacity.moveMillis()
-                : before >= Grant.LEAST_GROWTH * after && before - after > GAIN_MOVES * grant.moveMillis;
+        if (movesAnyway(grant)) {
+            return before > capacity.moveMillis();
+        }
+        boolean doublesFreely = cores >= 2 * grant.cores && cores - grant.cores <= freeCores;
+        return cores >= LEAST_GROWTH * grant.cores
+                && before - grant.millisOn(cores) > (doublesFreely ? 1 : GAIN_MOVES) * grant.costOfMoveTo(cores);
     }
 
-    /** A receiver that would double loses more by waiting than by another move, so only the last one has to be over. */
+    /** A receiver that would double loses more by waiting than by another move. */
     private boolean mayMove(Grant grant, boolean doubles) {
         long restMillis = grant.demand.steadyMillis();
         return movesAnyway(grant)
                 || restMillis >= STEADY_MOVES * grant.moveMillis
-                || (doubles && restMillis >= grant.moveMillis + capacity.moveMillis());
+                || (doubles && restMillis >= LEAST_STEADY_MOVES * capacity.moveMillis());
     }
 
     private static boolean movesAnyway(Grant grant) {

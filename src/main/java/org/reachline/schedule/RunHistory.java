@@ -18,9 +18,11 @@ public final class RunHistory {
     private static final long LONGEST_GAP_MILLIS = 2_000;
 
     private final long expectedMillis;
+    private final SpeedUpMeter meter = new SpeedUpMeter();
     private Progress reported = Progress.NONE;
     private Progress known;
     private int heldCores;
+    private int lostCores;
     private long stateSinceMillis;
     private long steadySinceMillis;
     private long widestAtMillis;
@@ -46,7 +48,13 @@ public final class RunHistory {
                     known.states(), 0, Phase.PREPARING, known.cpuMillis(), known.usefulCores(), known.memoryBytes());
         }
         heldCores = cores;
+        lostCores = cores > 0 ? 0 : lostCores;
         steadySinceMillis = nowMillis;
+    }
+
+    /** Notes that its attempt is about to end through a fault. It keeps a claim to its cores. */
+    public void interrupt() {
+        lostCores = heldCores;
     }
 
     /** Takes the latest progress of its attempt. Until that has caught up with the former one, the former's counts. */
@@ -55,6 +63,7 @@ public final class RunHistory {
                 advanced(progress) ? 0 : unchangedMillis + Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
         observedAtMillis = nowMillis;
         reported = progress;
+        meter.observe(progress, heldCores, nowMillis);
         boolean starting = progress.phase() == Phase.PREPARING || progress.phase() == Phase.RESTORING;
         int usefulCores = Math.max(known.usefulCores(), progress.usefulCores());
         if (starting || progress.usefulCores() == usefulCores) {
@@ -102,10 +111,11 @@ public final class RunHistory {
         return new Demand(
                 owner,
                 needed,
-                expectedMillis,
+                new Outlook(expectedMillis, meter.doneMillis(), meter.speedUp(known.usefulCores())),
                 progress,
                 leastCores,
                 heldCores,
+                lostCores,
                 nowMillis - stateSinceMillis,
                 nowMillis - steadySinceMillis);
     }

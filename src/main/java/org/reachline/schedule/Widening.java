@@ -9,8 +9,8 @@ import java.util.Queue;
 import java.util.function.ToIntFunction;
 
 /**
- * Gives out the cores that admission has left, one at a time to the task that would end last. So all end together,
- * on the smallest groups that allow it, and small groups waste least.
+ * Gives out the cores that admission has left, one at a time to where it is likeliest to shorten the night: to a task
+ * that would end late, and that gains from it. So tasks that gain alike end together, on the smallest groups that allow it.
  *
  * <p>First each owner is brought up to a third of an equal share, so that one giant cannot hold everybody else to one
  * core. Speculative tasks get only what needed ones cannot use.
@@ -18,7 +18,13 @@ import java.util.function.ToIntFunction;
 final class Widening {
     private static final int GUARANTEE_DIVISOR = 3;
 
-    private record Candidate(Grant grant, double millis) {}
+    /**
+     * The sum of the tasks' times to this power is made least. That is nearly to serve the last to end, but allows that
+     * forecasts err: one that would end in half the time is served first if its time falls by 16 times as large a part.
+     */
+    private static final int LATENESS_POWER = 4;
+
+    private record Candidate(Grant grant, double gain) {}
 
     private final Capacity capacity;
     private int freeCores;
@@ -43,12 +49,12 @@ final class Widening {
     }
 
     private void fill(List<Grant> grants, ToIntFunction<Grant> mostCores) {
-        Queue<Candidate> lastToEnd = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.millis()));
-        grants.forEach(grant -> offer(lastToEnd, grant, mostCores));
-        for (; freeCores > 0 && !lastToEnd.isEmpty(); freeCores--) {
-            Grant grant = lastToEnd.remove().grant();
+        Queue<Candidate> bestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.gain()));
+        grants.forEach(grant -> offer(bestFirst, grant, mostCores));
+        for (; freeCores > 0 && !bestFirst.isEmpty(); freeCores--) {
+            Grant grant = bestFirst.remove().grant();
             grant.cores++;
-            offer(lastToEnd, grant, mostCores);
+            offer(bestFirst, grant, mostCores);
         }
     }
 
@@ -56,7 +62,9 @@ final class Widening {
         if (grant.cores < mostCores.applyAsInt(grant)) {
             double millis = grant.millisOn(grant.cores);
             if (millis > capacity.moveMillis()) {
-                queue.add(new Candidate(grant, millis));
+                double gain =
+                        Math.pow(millis, LATENESS_POWER) - Math.pow(grant.millisOn(grant.cores + 1), LATENESS_POWER);
+                queue.add(new Candidate(grant, gain));
             }
         }
     }

@@ -16,9 +16,9 @@ class AllocatorTest {
     private static final long LONG_AGO_MILLIS = 60_000;
 
     @Test
-    void groupsAreSizedSoThatTheirTasksEndTogether() {
+    void groupsAreSizedSoThatTheirTasksEndNearlyTogether() {
         assertThat(allocate(30, searching("ann", 200, 1), searching("ann", 100, 1)))
-                .containsExactly(20, 10);
+                .containsExactly(19, 11);
     }
 
     @Test
@@ -69,7 +69,7 @@ class AllocatorTest {
 
     @Test
     void aSearchIsSuspendedForAFarShorterTaskButACompositionIsNot() {
-        Demand waiter = new Demand("bob", true, 5_000, Progress.NONE, 1, 0, 2_000, 2_000);
+        Demand waiter = demand("bob", true, 5_000, Progress.NONE, 0, 2_000, 2_000);
         assertThat(allocate(1, searching("ann", 1_000, 1), waiter)).containsExactly(0, 1);
         assertThat(allocate(1, composing("ann", 1_000), waiter)).containsExactly(1, 0);
     }
@@ -97,15 +97,51 @@ class AllocatorTest {
     }
 
     @Test
+    void aGroupThatLostANodeResumesAheadOfAllGrowth() {
+        Demand full = holding(30, 30, 0);
+        Demand other = holding(40, 40, LONG_AGO_MILLIS);
+        assertThat(allocate(75, other, lost(full))).containsExactly(40, 30);
+        assertThat(allocate(69, other, lost(full))).containsExactly(40, 29);
+        assertThat(allocate(64, searching("bob", 1e6, 34), lost(searching("ann", 100, 30))))
+                .containsExactly(34, 30);
+    }
+
+    @Test
+    void aGroupLeavesRoomForOthersToGrowOnlyIfTheyUseIt() {
+        Demand full = holding(40, 40, LONG_AGO_MILLIS);
+        assertThat(allocate(75, full, holding(30, 0, 0))).containsExactly(40, 30);
+        assertThat(allocate(75, full, holding(30, 0, 0), searching("bob", 100, 1)))
+                .containsExactly(40, 0, 35);
+    }
+
+    @Test
+    void aGroupDoesNotGrowToWhereItsOwnersMostlyWait() {
+        assertThat(allocate(400, waitingPerPeer(0.125, waiting("ann", 1_000)))).containsExactly(25);
+    }
+
+    @Test
+    void aFullClusterGivesItsCoresToTheTaskThatGainsFromThem() {
+        int[] cores = allocate(40, waitingPerPeer(0.25, waiting("ann", 50)), waitingPerPeer(0.02, waiting("ann", 400)));
+        assertThat(cores[1]).isGreaterThan(2 * cores[0]);
+    }
+
+    @Test
+    void aLateMoveIsMadeOnlyIfItGainsMoreThanTheNewOwnersRepeat() {
+        Demand late = demand("ann", true, 400_000, progress(400, 64, 0), 16, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+        assertThat(allocate(24, waitingPerPeer(0.1, late))).containsExactly(16);
+        assertThat(allocate(24, waitingPerPeer(0.001, late))).containsExactly(24);
+    }
+
+    @Test
     void aSpeculativeTaskGetsOnlyWhatNeededOnesCannotUse() {
-        Demand speculative = new Demand("bob", false, 0, progress(1e4, 64, 0), 1, 60, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+        Demand speculative = demand("bob", false, 0, progress(1e4, 64, 0), 60, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
         assertThat(allocate(80, speculative, searching("ann", 100, 20))).containsExactly(16, 64);
     }
 
     @Test
     void aSpeculativeTaskThatFillsMemoryIsSuspended() {
         Progress large = progress(100, 64, 2 * BYTES_PER_CORE);
-        assertThat(allocate(8, new Demand("ann", false, 0, large, 1, 8, LONG_AGO_MILLIS, 0)))
+        assertThat(allocate(8, demand("ann", false, 0, large, 8, LONG_AGO_MILLIS, 0)))
                 .containsExactly(0);
     }
 
@@ -122,12 +158,11 @@ class AllocatorTest {
                         Math.pow(10, random.nextDouble(0.5, 4)),
                         random.nextInt(1, 300),
                         random.nextLong(BYTES_PER_CORE) * held);
-                demands.add(new Demand(
+                demands.add(demand(
                         "owner-" + random.nextInt(5),
                         true,
                         0,
                         progress,
-                        1,
                         held,
                         random.nextLong(9_000),
                         random.nextLong(3_000)));
@@ -146,35 +181,61 @@ class AllocatorTest {
         return Allocator.allocate(List.of(demands), new Capacity(cores, BYTES_PER_CORE, 400));
     }
 
+    /** Returns the demand of a task whose owners never wait. */
+    private static Demand demand(
+            String owner,
+            boolean needed,
+            long expectedMillis,
+            Progress progress,
+            int heldCores,
+            long stateMillis,
+            long steadyMillis) {
+        Outlook outlook = new Outlook(expectedMillis, progress.cpuMillis(), new SpeedUp(1e-6));
+        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis);
+    }
+
+    private static Demand waitingPerPeer(double waiting, Demand linear) {
+        Outlook outlook =
+                new Outlook(linear.outlook().expectedMillis(), linear.outlook().doneMillis(), new SpeedUp(waiting));
+        return new Demand(
+                linear.owner(),
+                true,
+                outlook,
+                linear.progress(),
+                1,
+                linear.heldCores(),
+                0,
+                linear.stateMillis(),
+                linear.steadyMillis());
+    }
+
+    private static Demand lost(Demand running) {
+        return new Demand(
+                running.owner(), true, running.outlook(), running.progress(), 1, 0, running.heldCores(), 0, 0);
+    }
+
     private static Demand waiting(String owner, double cpuSeconds) {
-        return new Demand(owner, true, (long) (cpuSeconds * 1_000), progress(0, 64, 0), 1, 0, 0, 0);
+        return demand(owner, true, (long) (cpuSeconds * 1_000), progress(0, 64, 0), 0, 0, 0);
     }
 
     private static Demand searching(String owner, double cpuSeconds, int cores) {
-        return new Demand(
-                owner,
-                true,
-                (long) (cpuSeconds * 1_000),
-                progress(0, 64, 0),
-                1,
-                cores,
-                LONG_AGO_MILLIS,
-                LONG_AGO_MILLIS);
+        return demand(
+                owner, true, (long) (cpuSeconds * 1_000), progress(0, 64, 0), cores, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
     }
 
     private static Demand composing(String owner, long cpuSeconds) {
         Progress progress = new Progress(0, 0, Phase.COMPOSING, 0, 1, 0);
-        return new Demand(owner, true, cpuSeconds * 1_000, progress, 1, 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+        return demand(owner, true, cpuSeconds * 1_000, progress, 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
     }
 
     /** Returns a narrow search that needs some cores for its memory. */
     private static Demand holding(int neededCores, int heldCores, long stateMillis) {
         Progress progress = progress(1_000, 1, neededCores * (7 * BYTES_PER_CORE / 10) - 1_000);
-        return new Demand("ann", true, 0, progress, 1, heldCores, stateMillis, LONG_AGO_MILLIS);
+        return demand("ann", true, 0, progress, heldCores, stateMillis, LONG_AGO_MILLIS);
     }
 
     private static Demand unknown(double usedCpuSeconds) {
-        return new Demand("ann", true, 0, progress(usedCpuSeconds, 64, 0), 1, 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
+        return demand("ann", true, 0, progress(usedCpuSeconds, 64, 0), 1, LONG_AGO_MILLIS, LONG_AGO_MILLIS);
     }
 
     private static Progress progress(double usedCpuSeconds, int usefulCores, long memoryBytes) {

@@ -194,6 +194,9 @@ final class Attempts {
         meters.counter("reachline.attempts.failed", "cause", kind.name().toLowerCase(Locale.ROOT))
                 .increment();
         if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {
+            if (!attempt.suspended()) {
+                attempt.run.history.interrupt();
+            }
             stop(attempt, "stopped");
         } else {
             finish(attempt, ending);

@@ -18,7 +18,7 @@ final class CoreSharing {
         static final Comparator<Change> ORDER = Comparator.<Change, Boolean>comparing(
                         change -> change.cores > change.demand.heldCores())
                 .thenComparingInt(change -> -change.cores)
-                .thenComparingLong(change -> -change.demand.expectedMillis());
+                .thenComparingLong(change -> -change.demand.outlook().expectedMillis());
     }
 
     private final Fleet fleet;
@@ -33,6 +33,7 @@ final class CoreSharing {
         spreadRuns = new SpreadRuns(fleet, attempts);
     }
 
+    /** A run that pauses after a failure is given its cores, which stay free until it starts. */
     void share(List<Host> usable, long nowMillis) {
         if (usable.isEmpty() || runs.all().isEmpty()) {
             return;
@@ -42,7 +43,8 @@ final class CoreSharing {
         for (Run run : runs.all()) {
             if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
                 (run.spread() > 0 ? spread : sized).add(run);
-            } else if (run.attempt != null && !run.attempt.suspended() && run.spread() == 0) {
+            } else if (run.spread() == 0
+                    && (run.attempt == null ? run.retries.pausing(nowMillis) : !run.attempt.suspended())) {
                 sized.add(run);
             }
         }
@@ -53,6 +55,7 @@ final class CoreSharing {
         IntStream.range(0, cores.length)
                 .filter(index -> cores[index] != demands.get(index).heldCores())
                 .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
+                .filter(change -> !change.run().retries.pausing(nowMillis))
                 .sorted(Change.ORDER)
                 .forEach(change -> apply(change, usable, capacity));
     }

@@ -60,7 +60,7 @@ final class RetryPolicy {
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
     void memberLost(long nowMillis) {
-        if (nowMillis < retryAtMillis) {
+        if (pausing(nowMillis)) {
             sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
             narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;
             retryAtMillis = nowMillis;
@@ -113,7 +113,11 @@ final class RetryPolicy {
 
     /** It does not start on nodes that were too few for it, as long as others are expected. */
     boolean mayRetry(int nodes, boolean moreExpected, long nowMillis) {
-        return nowMillis >= retryAtMillis && (nodes > nodesTooFew || !moreExpected);
+        return !pausing(nowMillis) && (nodes > nodesTooFew || !moreExpected);
+    }
+
+    boolean pausing(long nowMillis) {
+        return nowMillis < retryAtMillis;
     }
 
     int mostCores(long nowMillis) {

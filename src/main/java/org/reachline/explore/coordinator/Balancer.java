@@ -11,6 +11,7 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
+import org.reachline.schedule.Demand;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
 import org.slf4j.Logger;
@@ -35,9 +36,6 @@ final class Balancer {
      * owner waits until this part of the search's time has passed since the last.
      */
     private static final double LEAST_PART_UNMOVED = 0.4;
-
-    /** On a cluster, owners are kept or added so that each fills at most this part of its node's memory. */
-    private static final double MOST_PART_OF_MEMORY = 0.4;
 
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
@@ -84,13 +82,15 @@ final class Balancer {
     }
 
     int usefulOwners() {
-        double bytesPerOwner =
-                MOST_PART_OF_MEMORY * session.environment().memory().limitBytes();
-        int forMemory = session.plan().spares().isEmpty() ? 1 : (int) Math.ceil(memoryBytes / bytesPerOwner);
-        if (peakPending < SpillPolicy.CHAIN_FRONTIER) {
-            forMemory = Math.min(forMemory, current.owners().size());
-        }
-        return Math.max(session.space().usefulOwners((long) peakPending), forMemory);
+        return session.space().usefulOwners((long) peakPending);
+    }
+
+    /**
+     * Whether the search needs all the members that it is given. Once its states begin to outgrow one node, they may be
+     * for its memory. A chain does not spread for that, and goes to disk.
+     */
+    boolean needsAllMembers() {
+        return isLarge() && peakPending >= SpillPolicy.CHAIN_FRONTIER;
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
@@ -98,7 +98,10 @@ final class Balancer {
         int present = current.owners().size();
         int useful = usefulOwners();
         boolean narrow = isLong(session.nanoTime() - wideNanos);
-        int count = all && useful > 1 ? available.size() : narrow && waited() ? useful : Math.max(present, useful);
+        boolean shrinks = narrow && waited() && !isLarge();
+        int count = (all && useful > 1) || needsAllMembers()
+                ? available.size()
+                : shrinks ? useful : Math.max(present, useful);
         return available.subList(0, Math.min(count, available.size()));
     }
 
@@ -166,6 +169,15 @@ final class Balancer {
     boolean waited() {
         return sinceSurveyNanos()
                 >= Math.max(session.environment().limits().surveyNanos(), SEARCHING_PER_PAUSE * pauseNanos);
+    }
+
+    /** The allocator also counts what else a node holds, such as a composition, so it may act this early. */
+    private boolean isLarge() {
+        return !session.plan().spares().isEmpty()
+                && memoryBytes
+                        > Demand.MEMORY_FILL
+                                / 2
+                                * session.environment().memory().limitBytes();
     }
 
     private boolean isLong(long nanos) {

@@ -197,7 +197,9 @@ final class SearchController {
         if (spread || !young || available.isEmpty()) {
             roster.enlist(
                     parts.handle().members(),
-                    spread ? Integer.MAX_VALUE : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
+                    spread || balancer.needsAllMembers()
+                            ? Integer.MAX_VALUE
+                            : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
                     () -> {});
         }
         if (parts.spill().spilling()) {

@@ -92,6 +92,27 @@ class SchedulingTest {
     }
 
     @Test
+    void aGroupThatLosesANodeOfAFullClusterIsBackAtOnceAtItsSize() {
+        Simulation cluster = Simulation.settled(60);
+        cluster.submit(
+                "ann",
+                CheckOptions.DEFAULT,
+                IntStream.range(0, 8)
+                        .mapToObj(id -> SimulatedTask.search(id, 400, 60)
+                                .like(SimulatedScaling.PALLET_LOOP)
+                                .withBytesPerState(24)
+                                .forecast(1))
+                        .toList());
+        cluster.time.pass(150_000);
+        SimulatedAttempt lost = attemptsAt(cluster, 0).getLast();
+        List.copyOf(lost.group.members()).getLast().node().kill();
+        cluster.time.pass(500);
+        SimulatedAttempt resumed = attemptsAt(cluster, 0).getLast();
+        assertThat(resumed.resumedStates).isGreaterThan(100_000_000);
+        assertThat(resumed.spec.members()).hasSize(lost.group.cores() - 1);
+    }
+
+    @Test
     void anAttemptWithoutProgressIsRetriedAndFailsItsJobTheThirdTime() {
         Simulation cluster = Simulation.settled(3);
         SimulatedClient client = cluster.submit("ann", NO_REUSE, tasks(0, 1, 1e8));
@@ -237,7 +258,14 @@ class SchedulingTest {
         cluster.submit("ann", NO_REUSE, tasks(0, 8, 4e8));
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
-        assertThat(cluster.attempts.getLast().resumedStates).isGreaterThan(200_000_000);
+        assertThat(cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 200_000_000);
+        for (int task = 0; task < 8; task++) {
+            List<SimulatedAttempt> turns = attemptsAt(cluster, task);
+            assertThat(turns).hasSizeBetween(1, 2);
+            assertThat(turns.getLast().resumedStates)
+                    .isEqualTo(
+                            turns.size() == 1 ? 0 : turns.getFirst().progress().states());
+        }
     }
 
     @Test
@@ -408,7 +436,7 @@ class SchedulingTest {
         cluster.node(cluster.catalog.leader()).crash();
         cluster.time.pass(8_000);
         assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
-        assertThat(earlier).isGreaterThan(20_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
+        assertThat(earlier).isGreaterThan(30_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
     }
 
     @Test
@@ -460,7 +488,7 @@ class SchedulingTest {
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 5e8));
         cluster.time.pass(20_000);
         IntStream.range(0, 9).forEach(_ -> cluster.addNode(1));
-        cluster.time.pass(6_000);
+        cluster.time.pass(3_000);
         assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 12);
     }
 

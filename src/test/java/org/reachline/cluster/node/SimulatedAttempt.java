@@ -15,6 +15,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.store.Cbor;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
 import org.reachline.task.Progress.Phase;
 
@@ -27,6 +28,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private static final long MOST_PREPARING_MILLIS = 400;
     private static final long RESTORING_MILLIS = 1_000;
     private static final long MOST_TRACING_MILLIS = 1_000;
+
+    /** New owners of the states of a timed line repeat this part of the work that led to them, to fill their memos. It is fitted to a real night. */
+    private static final double REPEATED_PART = 0.2;
 
     /** What a checkpoint entry and an answer hold. */
     record Count(long attempt, long states, double searchedMillis) {}
@@ -51,6 +55,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private long states;
     private long savedStates;
     private double searchedMillis;
+    private double repeatedStates;
+    private OwnerTime time = OwnerTime.NONE;
     private long stepMillis;
     private long checkpointedMillis;
     private boolean traced;
@@ -74,6 +80,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
         searchedMillis = resumed.searchedMillis();
         states = resumedStates;
         savedStates = resumedStates;
+        repeatWorkOn(1);
         prelude.put(
                 Phase.PREPARING, coordinator.warmUpMillis() + Math.min(MOST_PREPARING_MILLIS, task.cpuMillis() / 5.0));
         prelude.put(Phase.COMPOSING, (double) task.composeMillis());
@@ -98,8 +105,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
                 - prelude.getOrDefault(Phase.COMPOSING, 0.0).longValue();
         long cpuMillis = composed + (long) searchedMillis;
         return switch (phase()) {
-            case SEARCHING -> new Progress(states, states / 5, Phase.SEARCHING, cpuMillis, width(), bytes());
-            case TRACING -> new Progress(states, 0, Phase.TRACING, cpuMillis, 1, 0);
+            case SEARCHING ->
+                new Progress(states, states / 5, Phase.SEARCHING, cpuMillis, task.coresAskedAt(states), bytes(), time);
+            case TRACING -> new Progress(states, 0, Phase.TRACING, cpuMillis, 1, 0, time);
             default -> new Progress(0, 0, phase(), composed, 1, bytes());
         };
     }
@@ -153,7 +161,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private void scheduleStep() {
         prelude.values().removeIf(millis -> millis <= 0);
         double leftMillis = prelude.isEmpty()
-                ? (task.states() - states) / Math.max(1, statesPerMilli())
+                ? (task.states() - states + repeatedStates) / Math.max(1, statesPerMilli())
                 : prelude.firstEntry().getValue() / coordinator.speed();
         stepMillis = Math.clamp((long) leftMillis + 1, 1, STEP_MILLIS);
         coordinator.after(stepMillis, this::step);
@@ -181,17 +189,29 @@ final class SimulatedAttempt implements Engine.Coordinator {
                 prelude.merge(prelude.firstKey(), -stepMillis * coordinator.speed(), Double::sum);
             }
             if (!ending.isDone()) {
-                group.advance(prelude.isEmpty(), bytes());
+                repeatWorkOn(group.advance(prelude.isEmpty(), bytes()));
             }
         }
         scheduleStep();
     }
 
+    private void repeatWorkOn(double movedPart) {
+        if (task.scaling() != SimulatedScaling.PLAIN_NET) {
+            repeatedStates += movedPart * (REPEATED_PART * states - repeatedStates);
+        }
+    }
+
     private void search() {
-        long found = Math.min(task.states() - states, (long) (statesPerMilli() * stepMillis));
-        searchedMillis += SimulatedTask.workFactor(group.workingCores(width()))
-                * (double) found
-                / SimulatedTask.STATES_PER_CORE_MILLI;
+        double searched = statesPerMilli() * stepMillis;
+        double repeated = Math.min(repeatedStates, searched / 2);
+        repeatedStates -= repeated;
+        long found = Math.min(task.states() - states, (long) (searched - repeated));
+        int owners = Math.max(1, group.workingCores(width()));
+        OwnerTime spent = searched > 0
+                ? task.scaling().spend(owners, width(), stepMillis)
+                : new OwnerTime(0, 0, owners * stepMillis);
+        time = time.plus(spent);
+        searchedMillis += (double) (spent.searchingMillis() + spent.batchMillis());
         states += found;
         long nowMillis = simulation.time.nowMillis();
         if (found > 0

@@ -13,7 +13,7 @@ import org.reachline.explore.Assignment;
 
 /**
  * The nodes of a simulated attempt, and the memory that it takes on each. A node that is new to it needs a second to get
- * ready, during which the old group works on. Then the move stops the search for 0.2 to 0.5 s, and for as long as the
+ * ready, during which the old group works on. Then the move stops the search for 0.3 to 0.5 s, and for as long as the
  * states take on the wire. Until it is over, both the old and the new owner of a state hold it.
  */
 final class SimulatedGroup {
@@ -75,8 +75,11 @@ final class SimulatedGroup {
         }
     }
 
-    /** Moves to the members that are ready. Before the search has begun it costs nothing. */
-    void advance(boolean searching, long bytes) {
+    /**
+     * Moves to the members that are ready, and returns the part of the states that changes owner. Before the search has begun
+     * that costs nothing.
+     */
+    double advance(boolean searching, long bytes) {
         long nowMillis = simulation.time.nowMillis();
         Map<SimulatedNode.Life, Integer> ready = new LinkedHashMap<>(wanted);
         ready.keySet().removeIf(life -> readyAtMillis.get(life) > nowMillis && !present.containsKey(life));
@@ -90,10 +93,14 @@ final class SimulatedGroup {
                         .orElseThrow();
                 moves++;
                 stoppedUntilMillis = nowMillis
-                        + simulation.time.random.nextLong(200, 500)
+                        + simulation.time.random.nextLong(300, 500)
                         + (long) (mostMoved * (double) bytes / WIRE_BYTES_PER_MILLI);
+                return parts.keySet().stream()
+                        .mapToDouble(life -> Math.max(0, parts.get(life) - partsBeforeMove.getOrDefault(life, 0.0)))
+                        .sum();
             }
         }
+        return 0;
     }
 
     /** Returns the cores that search now. At first only one is ready. */
@@ -110,7 +117,9 @@ final class SimulatedGroup {
                 .limit(width)
                 .mapToDouble(SimulatedNode.Life::speed)
                 .summaryStatistics();
-        return (speeds.getMin() + speeds.getAverage()) / 2 * SimulatedTask.speedUp(workingCores(width), width);
+        return (speeds.getMin() + speeds.getAverage())
+                / 2
+                * attempt.task.scaling().speedUp(workingCores(width), width);
     }
 
     private Stream<SimulatedNode.Life> readyMembers() {

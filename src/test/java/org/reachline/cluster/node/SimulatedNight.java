@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.schedule.Estimate;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 
@@ -35,7 +36,13 @@ final class SimulatedNight {
         /** With nine further tasks of 400 to 600 CPU-seconds, and one of 2,830 that is forecast at 4. */
         GIANT,
         /** With 29 further tasks that need two thirds of the memory of 400 nodes between them. */
-        BULKY
+        BULKY,
+        /** Its largest line is a transfer line, which gains little from a group. */
+        TRANSFER,
+        /** With 42 edits of a pallet loop, of 135 to 450 CPU-seconds and 5 to 16 GB, which all have the same forecast. */
+        PALLETS,
+        /** The same, for a line that gains more from a group. */
+        WIDE_PALLETS
     }
 
     final Simulation cluster;
@@ -49,11 +56,19 @@ final class SimulatedNight {
         this.kind = kind;
         random = new SplittableRandom(seed);
         cores = nodes * threads;
-        add(16, id -> SimulatedTask.search(id, random.nextDouble(90, 200), 32));
-        add(20, id -> SimulatedTask.search(id, random.nextDouble(15, 25), 64));
+        switch (kind) {
+            case TRANSFER -> addEdits(20, SimulatedScaling.TRANSFER_LINE, 18, 33, 20);
+            case PALLETS -> addEdits(42, SimulatedScaling.PALLET_LOOP, 135, 450, 48);
+            case WIDE_PALLETS -> addEdits(42, SimulatedScaling.WIDE_LINE, 135, 450, 48);
+            default -> add(16, id -> SimulatedTask.search(id, random.nextDouble(90, 200), 32));
+        }
+        add(20, id -> SimulatedTask.search(id, random.nextDouble(15, 25), 64).like(smallerLines()));
         add(40, id -> SimulatedTask.composition(id, random.nextDouble(5, 12)));
-        add(20, id -> SimulatedTask.search(id, random.nextDouble(3, 10), 16));
-        add(144, id -> SimulatedTask.search(id, 2 * Math.pow(random.nextDouble(0.1, 1), 2), 4));
+        add(20, id -> SimulatedTask.search(id, random.nextDouble(3, 10), 16).like(smallerLines()));
+        add(
+                144,
+                id -> SimulatedTask.search(id, 2 * Math.pow(random.nextDouble(0.1, 1), 2), 4)
+                        .like(smallerLines()));
         add(kind == Kind.HEAVY ? 12 : 0, id -> SimulatedTask.search(id, random.nextDouble(500, 2_000), 300));
         add(kind == Kind.GIANT ? 9 : 0, id -> SimulatedTask.search(id, random.nextDouble(400, 600), 100));
         add(
@@ -77,19 +92,19 @@ final class SimulatedNight {
         }
     }
 
-    /** Kills a node of a group every 10 s, and starts it again 5 s later. */
-    SimulatedNight withKills() {
+    /** Kills a node of a group every 10 s, so many times at most, and starts it again 5 s later. */
+    SimulatedNight withKills(int kills) {
         cluster.time.after(10_000, () -> {
             List<SimulatedNode> busy = cluster.attempts.stream()
                     .filter(SimulatedAttempt::running)
                     .flatMap(attempt -> attempt.group.members().stream().map(SimulatedNode.Life::node))
                     .filter(node -> !cluster.members.contains(node.peer))
                     .toList();
-            if (!busy.isEmpty()) {
+            if (kills > 0 && !busy.isEmpty()) {
                 SimulatedNode victim = cluster.time.pick(busy);
                 victim.kill();
                 cluster.time.after(5_000, victim::restart);
-                withKills();
+                withKills(kills - 1);
             }
         });
         return this;
@@ -130,7 +145,7 @@ final class SimulatedNight {
 
     /**
      * Runs the night, and returns the longest time for which a task with seconds to go could have used twice its cores
-     * while so many were idle.
+     * while so many were idle. A timed line counts only if they would make it a fifth faster.
      */
     double runAndWatchIdleCores() {
         Map<SimulatedAttempt, Long> narrowSinceMillis = new HashMap<>();
@@ -149,7 +164,9 @@ final class SimulatedNight {
                 int held = attempt.group.grantedCores();
                 Progress progress = attempt.progress();
                 double leftMillis = attempt.millisLeftOn(held);
-                if (held <= idle && 2 * held <= progress.usefulCores() && leftMillis > 2_000) {
+                boolean gains = attempt.task.scaling() == SimulatedScaling.PLAIN_NET
+                        || leftMillis > 1.2 * attempt.millisLeftOn(2 * held);
+                if (held <= idle && 2 * held <= progress.usefulCores() && leftMillis > 2_000 && gains) {
                     longestMillis = Math.max(
                             longestMillis, nowMillis - narrowSinceMillis.computeIfAbsent(attempt, _ -> nowMillis));
                 } else {
@@ -164,6 +181,26 @@ final class SimulatedNight {
         return cluster.attempts.stream()
                 .mapToInt(attempt -> attempt.group.moves)
                 .sum();
+    }
+
+    /** Lines of middling size are of every kind, unless the night is one of plain nets. */
+    private SimulatedScaling smallerLines() {
+        return kind.compareTo(Kind.TRANSFER) < 0
+                ? SimulatedScaling.PLAIN_NET
+                : SimulatedScaling.values()[tasks.size() % SimulatedScaling.values().length];
+    }
+
+    /** Adds edits of one line. Most leave it near its least size, and the larger ones are wider. */
+    private void addEdits(
+            int count, SimulatedScaling scaling, double leastSeconds, double mostSeconds, int leastWidth) {
+        for (int made = 0; made < count; made++) {
+            double rank = (made + 1.0) / count;
+            double growth = 1 / (1 - rank * (1 - leastSeconds / mostSeconds));
+            tasks.add(SimulatedTask.search(tasks.size(), leastSeconds * growth, (int) (leastWidth * Math.sqrt(growth)))
+                    .like(scaling)
+                    .withBytesPerState(scaling == SimulatedScaling.TRANSFER_LINE ? 6 : 36)
+                    .expecting(new Estimate((long) (1_100 * leastSeconds), leastWidth)));
+        }
     }
 
     private void add(int count, IntFunction<SimulatedTask> maker) {

@@ -19,6 +19,9 @@ class SimulatedNightTest {
         "COLD, 400, 1, 2.7",
         "HEAVY, 400, 1, 3.2",
         "GIANT, 400, 1, 2.2",
+        "TRANSFER, 400, 1, 2.3",
+        "PALLETS, 400, 1, 1.9",
+        "WIDE_PALLETS, 400, 1, 3.5",
         "WARM, 100, 1, 2.8",
         "WARM, 25, 1, 1.6",
         "WARM, 1, 32, 1.5"
@@ -45,11 +48,11 @@ class SimulatedNightTest {
         SimulatedNight night = new SimulatedNight(13, SimulatedNight.Kind.HEAVY, 400, 1).run();
         assertThat(night.revisionSeconds(0.5)).isLessThan(3);
         assertThat(night.cluster.attempts).allMatch(attempt -> attempt.resumedStates == 0);
-        assertThat(night.moves()).isLessThan(5 * night.cluster.attempts.size() / 2);
+        assertThat(night.moves()).isLessThan(2 * night.cluster.attempts.size());
     }
 
     @ParameterizedTest
-    @EnumSource(names = "BULKY", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource
     void noTaskHoldsFewCoresBesideIdleOnesForOverThreeSeconds(SimulatedNight.Kind kind) {
         assertThat(new SimulatedNight(14, kind, 400, 1).runAndWatchIdleCores()).isLessThanOrEqualTo(3);
     }
@@ -71,7 +74,7 @@ class SimulatedNightTest {
                     .run()
                     .seconds();
             struck += new SimulatedNight(seed, SimulatedNight.Kind.WARM, 400, 1)
-                    .withKills()
+                    .withKills(Integer.MAX_VALUE)
                     .run()
                     .seconds();
         }

@@ -1,6 +1,5 @@
 package org.reachline.cluster.node;
 
-import com.google.common.math.DoubleMath;
 import org.reachline.schedule.Estimate;
 
 /**
@@ -17,14 +16,26 @@ record SimulatedTask(
         int usefulCores,
         int bytesPerState,
         Estimate estimate,
-        boolean entered) {
+        boolean entered,
+        SimulatedScaling scaling) {
     static final long UNBOUNDED = Long.MAX_VALUE / 64;
     static final long STATES_PER_CORE_MILLI = 1_000;
 
-    /** A search reaches its full width after a fiftieth of its states, or else after these. */
+    /** A plain net reaches its full width after a fiftieth of its states, or else after these. A timed line takes half. */
     private static final double STATES_TO_WIDEN = 6e7;
 
     private static final long STATES_PER_USEFUL_CORE = 20_000;
+
+    SimulatedTask(
+            int id,
+            long states,
+            long composeMillis,
+            int usefulCores,
+            int bytesPerState,
+            Estimate estimate,
+            boolean entered) {
+        this(id, states, composeMillis, usefulCores, bytesPerState, estimate, entered, SimulatedScaling.PLAIN_NET);
+    }
 
     /** Returns a wide search of which nothing is known beforehand. */
     static SimulatedTask of(int id, double states) {
@@ -42,22 +53,28 @@ record SimulatedTask(
 
     /** Returns the same task with a forecast that is wrong by this factor. */
     SimulatedTask forecast(double factor) {
-        Estimate similar = new Estimate((long) (factor * cpuMillis()), usefulCores);
-        return new SimulatedTask(id, states, composeMillis, usefulCores, bytesPerState, similar, entered);
+        return expecting(new Estimate((long) (factor * cpuMillis()), usefulCores));
+    }
+
+    SimulatedTask expecting(Estimate similar) {
+        return new SimulatedTask(id, states, composeMillis, usefulCores, bytesPerState, similar, entered, scaling);
     }
 
     SimulatedTask withBytesPerState(int bytes) {
-        return new SimulatedTask(id, states, composeMillis, usefulCores, bytes, estimate, entered);
+        return new SimulatedTask(id, states, composeMillis, usefulCores, bytes, estimate, entered, scaling);
+    }
+
+    SimulatedTask like(SimulatedScaling kind) {
+        return new SimulatedTask(id, states, composeMillis, usefulCores, bytesPerState, estimate, entered, kind);
     }
 
     /** Returns the same task with the forecast of a small one. */
     SimulatedTask underrated() {
-        return new SimulatedTask(
-                id, states, composeMillis, usefulCores, bytesPerState, new Estimate(4_000, 8), entered);
+        return expecting(new Estimate(4_000, 8));
     }
 
     SimulatedTask neverEntered() {
-        return new SimulatedTask(id, states, composeMillis, usefulCores, bytesPerState, estimate, false);
+        return new SimulatedTask(id, states, composeMillis, usefulCores, bytesPerState, estimate, false, scaling);
     }
 
     long cpuMillis() {
@@ -66,27 +83,23 @@ record SimulatedTask(
 
     /** Returns how many cores its search can use at some count. It widens at first, and narrows at the end. */
     int widthAt(long found) {
-        double ramp = Math.clamp(states / 50.0, STATES_TO_WIDEN / 100, STATES_TO_WIDEN);
+        double ramp = scaling == SimulatedScaling.PLAIN_NET
+                ? Math.clamp(states / 50.0, STATES_TO_WIDEN / 100, STATES_TO_WIDEN)
+                : states / 2.0;
         double part = Math.min(1, Math.min((double) found, 4.0 * (states - found)) / ramp);
         return (int) Math.clamp(usefulCores * Math.sqrt(part), 1, (double) (1 + found / STATES_PER_USEFUL_CORE));
     }
 
-    /** Returns how many times the work of one core a group does, since its members send and repeat some of it. */
-    static double workFactor(int cores) {
-        return 1.5 - 0.5 / cores;
-    }
-
-    /**
-     * Returns how many times faster than one core a group searches. In each round all wait for the busiest member, and
-     * then for messages, which matters less the wider the search. At a width of 200, 64 cores give 21 and 200 give 42.
-     */
-    static double speedUp(int cores, int width) {
-        double busiest = workFactor(cores) * (1 + 0.15 * Math.log(cores)) / cores;
-        return 1 / (busiest + DoubleMath.log2(cores) / 4 / width);
+    /** Returns the cores that it asks for at some count. Like the planner, it goes by the forecast at first. */
+    int coresAskedAt(long found) {
+        boolean widening =
+                scaling != SimulatedScaling.PLAIN_NET && found / STATES_PER_CORE_MILLI < estimate.cpuMillis() / 4;
+        return Math.max(widthAt(found), widening ? estimate.usefulCores() : 1);
     }
 
     /** Returns the time that its search takes on a group of average cores, at its full width. */
     double millisOn(int cores) {
-        return composeMillis + (cpuMillis() - composeMillis) / speedUp(Math.min(cores, usefulCores), usefulCores);
+        return composeMillis
+                + (cpuMillis() - composeMillis) / scaling.speedUp(Math.min(cores, usefulCores), usefulCores);
     }
 }

@@ -34,7 +34,7 @@ final class CtlCheck {
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
             case StateFormula.ExistsUntil until
-            when trace.isEmpty() && until.through().equals(StateFormula.TRUE) ->
+            when trace.isEmpty() && until.through().equals(StateFormula.truth()) ->
                 !sets.isEmpty(algebra.satisfying(until.goal()));
             default -> trace.endsIn(algebra.satisfying(formula));
         };
@@ -78,7 +78,7 @@ final class CtlCheck {
     }
 
     /** Whether a path may be a part of the reason why a formula has this value. */
-    private static boolean hasPath(StateFormula formula, boolean value) {
+    static boolean hasPath(StateFormula formula, boolean value) {
         return switch (formula) {
             case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> false;
             case StateFormula.Not not -> hasPath(not.operand(), !value);

@@ -16,7 +16,10 @@ final class Hysteresis {
     private static final int LEAST_STEADY_MOVES = 2;
 
     /** A move holds up the whole group, so a group grows by this factor at least. */
-    private static final double LEAST_GROWTH = 1.25;
+    private static final double LEAST_GROWTH = 1.5;
+
+    /** This is enough if the group then has all that it can use, since no better chance will follow. */
+    private static final double LEAST_GROWTH_TO_FULL = 1.25;
 
     /** A group gives cores to another if it has this many times as large a part of its target. */
     private static final int LEAST_IMBALANCE = 4;
@@ -110,7 +113,7 @@ final class Hysteresis {
             return before > capacity.moveMillis();
         }
         boolean doublesFreely = cores >= 2 * grant.cores && cores - grant.cores <= freeCores;
-        return cores >= LEAST_GROWTH * grant.cores
+        return cores >= (cores < grant.usefulCores ? LEAST_GROWTH : LEAST_GROWTH_TO_FULL) * grant.cores
                 && before - grant.millisOn(cores) > (doublesFreely ? 1 : GAIN_MOVES) * grant.costOfMoveTo(cores);
     }
 

@@ -113,7 +113,9 @@ final class Hysteresis {
             return before > capacity.moveMillis();
         }
         boolean doublesFreely = cores >= 2 * grant.cores && cores - grant.cores <= freeCores;
-        return cores >= (cores < grant.usefulCores ? LEAST_GROWTH : LEAST_GROWTH_TO_FULL) * grant.cores
+        return cores
+                        >= (cores < grant.demand.progress().usefulCores() ? LEAST_GROWTH : LEAST_GROWTH_TO_FULL)
+                                * grant.cores
                 && before - grant.millisOn(cores) > (doublesFreely ? 1 : GAIN_MOVES) * grant.costOfMoveTo(cores);
     }
 

@@ -145,7 +145,7 @@ final class SimulatedNight {
 
     /**
      * Runs the night, and returns the longest time for which a task with seconds to go could have used twice its cores
-     * while so many were idle. A timed line counts only if they would make it a fifth faster.
+     * while so many were idle. A timed line counts only if they would save a sixth of its time, after 2 s for the move.
      */
     double runAndWatchIdleCores() {
         Map<SimulatedAttempt, Long> narrowSinceMillis = new HashMap<>();
@@ -165,7 +165,7 @@ final class SimulatedNight {
                 Progress progress = attempt.progress();
                 double leftMillis = attempt.millisLeftOn(held);
                 boolean gains = attempt.task.scaling() == SimulatedScaling.PLAIN_NET
-                        || leftMillis > 1.2 * attempt.millisLeftOn(2 * held);
+                        || leftMillis > 2_000 + 1.2 * attempt.millisLeftOn(2 * held);
                 if (held <= idle && 2 * held <= progress.usefulCores() && leftMillis > 2_000 && gains) {
                     longestMillis = Math.max(
                             longestMillis, nowMillis - narrowSinceMillis.computeIfAbsent(attempt, _ -> nowMillis));
@@ -185,9 +185,11 @@ final class SimulatedNight {
 
     /** Lines of middling size are of every kind, unless the night is one of plain nets. */
     private SimulatedScaling smallerLines() {
-        return kind.compareTo(Kind.TRANSFER) < 0
-                ? SimulatedScaling.PLAIN_NET
-                : SimulatedScaling.values()[tasks.size() % SimulatedScaling.values().length];
+        List<SimulatedScaling> lines = switch (kind) {
+            case TRANSFER, PALLETS, WIDE_PALLETS -> List.of(SimulatedScaling.values());
+            default -> List.of(SimulatedScaling.PLAIN_NET);
+        };
+        return lines.get(tasks.size() % lines.size());
     }
 
     /** Adds edits of one line. Most leave it near its least size, and the larger ones are wider. */

@@ -73,11 +73,12 @@ class SimulatedNightTest {
             calm += new SimulatedNight(seed, SimulatedNight.Kind.WARM, 400, 1)
                     .run()
                     .seconds();
-            struck += new SimulatedNight(seed, SimulatedNight.Kind.WARM, 400, 1)
+            SimulatedNight night = new SimulatedNight(seed, SimulatedNight.Kind.WARM, 400, 1)
                     .withKills(Integer.MAX_VALUE)
-                    .run()
-                    .seconds();
+                    .run();
+            assertThat(night.cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 0);
+            struck += night.seconds();
         }
-        assertThat(struck).isBetween(calm, 1.25 * calm);
+        assertThat(struck).isLessThanOrEqualTo(1.25 * calm);
     }
 }

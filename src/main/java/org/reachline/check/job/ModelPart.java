@@ -16,7 +16,6 @@ import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
 import org.reachline.check.Source;
 import org.reachline.compose.ComponentUse;
-import org.reachline.model.Claim;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -45,7 +44,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             Set<Integer> entries,
             @Nullable IntPredicate deadEnds,
             IntPredicate seeksTimeLock,
-            List<Claim> claims) {
+            PartClaims claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -66,7 +65,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 entries.stream().map(positions::get).toList(),
                 deadEnds != null,
                 configurations.stream().anyMatch(seeksTimeLock::test),
-                claims.stream().map(claim -> claim.select(configurations)).toList());
+                claims.of(configurations));
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 

@@ -114,6 +114,19 @@ No one of these is large, and no setting moved the sum. One run each, against 38
 | Moves 0.15 of the search's age apart, for 0.4, and owners down to a quarter of the mean speed | 39 |
 | Moves 0.8 of it apart | 38 |
 
+## Two searches on each node
+
+An owner waits for over half of its time, so I expected a second search on the same core to be nearly free. Two node processes on each of
+18 machines tried that, with 1,100 MB each. Seconds for copies of that loop, one run each:
+
+| Searches | One to a machine | Two to a machine, in groups twice as large |
+|---|---|---|
+| 2 | 70 and 75, on 8 each | 81 and 82, on 16 each |
+| 4 | 88 to 121, on 4 each | 121 to 142, on 8 each |
+
+Smaller groups win. An owner that shares its core is late for its round whenever the other search has the core, and then its whole group
+waits. The kernel shared the cores here. Letting a search keep the core until its round's work is sent was not tried.
+
 ## Wrong guesses
 
 - I took messages for the limit, and built the hops first. On 10 machines the slowest owner of each round adds up to 26 s of expanding and

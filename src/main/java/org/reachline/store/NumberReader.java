@@ -1,6 +1,7 @@
 package org.reachline.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -37,6 +38,13 @@ public final class NumberReader {
     public int readWord() {
         position += Integer.BYTES;
         return (int) NumberWriter.WORDS.get(bytes, position - Integer.BYTES);
+    }
+
+    /** Reads what {@link NumberWriter#writeBytes} wrote. */
+    public byte[] readBytes() {
+        int length = readInt();
+        position += length;
+        return Arrays.copyOfRange(bytes, position - length, position);
     }
 
     public boolean readFlag() {

@@ -59,11 +59,21 @@ public final class NumberWriter {
         written.sort(Arrays::compareUnsigned);
         write(written.size());
         for (byte[] part : written) {
-            reserve(part.length);
-            System.arraycopy(part, 0, bytes, length, part.length);
-            length += part.length;
+            append(part);
         }
         return this;
+    }
+
+    /** Writes how many bytes there are, and then them. */
+    public NumberWriter writeBytes(byte[] part) {
+        write(part.length).append(part);
+        return this;
+    }
+
+    private void append(byte[] part) {
+        reserve(part.length);
+        System.arraycopy(part, 0, bytes, length, part.length);
+        length += part.length;
     }
 
     public int length() {

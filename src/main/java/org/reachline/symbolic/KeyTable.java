@@ -118,6 +118,17 @@ public final class KeyTable {
         rebuild(FEWEST_SLOTS + 3L * size / 2);
     }
 
+    /** Grows at once to hold so many keys, if it would have to. It leaves as little room as {@link #makeRoom} would. */
+    public void reserve(int keys) {
+        if (keys > mostSize) {
+            long room = memory.roomBytes();
+            int percent = room > 2 * memory.heldBytes()
+                    ? FULLEST_PERCENT_IF_SMALL
+                    : room >= memory.heldBytes() / 4 ? FULLEST_PERCENT : FULLEST_PERCENT_IF_SHORT;
+            rebuild(FEWEST_SLOTS + 100L * keys / percent);
+        }
+    }
+
     /** Doubling moves each key less often, but leaves more room unused. So the less memory is left, the less it grows. */
     private void makeRoom() {
         long room = memory.roomBytes();

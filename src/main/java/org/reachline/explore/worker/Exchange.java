@@ -33,6 +33,9 @@ final class Exchange implements Shards.Outlet {
 
     private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
+    /** Between rounds a batch of this size goes straight to its owner, since its bytes then cost more than a message. */
+    private static final int LARGE_BATCH_BYTES = 128 << 10;
+
     /** Each link costs a message in every round, and each stage a wait. See {@code journal/spreading-sets.md}. */
     private static final int LARGEST_RADIX_IN_ROUNDS = 6;
 
@@ -52,6 +55,7 @@ final class Exchange implements Shards.Outlet {
     private long creditBytes;
     private long lastBurstNanos;
     private long burstCostNanos;
+    private boolean betweenRounds;
 
     /** {@code self} is this worker's index among the owners, or {@link Batch#NO_OWNER}. */
     Exchange(
@@ -143,7 +147,9 @@ final class Exchange implements Shards.Outlet {
         if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
             return waitNanos;
         }
+        betweenRounds = inRounds;
         pack();
+        betweenRounds = false;
         burstCostNanos = 0;
         byNextHop.forEach((hop, batches) -> send(owners.get(hop), 0, batches, null));
         byNextHop.clear();
@@ -180,9 +186,9 @@ final class Exchange implements Shards.Outlet {
     }
 
     private void route(Batch batch) {
+        boolean straight = self == Batch.NO_OWNER || (betweenRounds && batch.content().length >= LARGE_BATCH_BYTES);
         byNextHop
-                .computeIfAbsent(
-                        self == Batch.NO_OWNER ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
+                .computeIfAbsent(straight ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
                 .add(batch);
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.shard.timed;
 
-import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -74,9 +73,9 @@ final class ClockSetShards implements MemoryShards {
         sources = graph.newSources(StateSets.CAPACITY);
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
-        counting = new CountingPlan(graph, goals, memory);
-        store = new MarkingStore(graph, seed, counting, memory);
-        router = new Router(graph, store, portions.batchBytes(), memory);
+        store = new MarkingStore(graph, seed, memory);
+        counting = new CountingPlan(graph, goals, store);
+        router = new Router(graph, store, counting, portions.batchBytes(), memory);
         this.growth = growth;
         thin = new ThinSets(graph, store, router, memory, portions.work());
         roots = keep -> {
@@ -113,7 +112,6 @@ final class ClockSetShards implements MemoryShards {
     public void absorb(byte[] batch) {
         collectIfDue();
         router.absorb(batch);
-        counting.countRestored(sources, moves);
     }
 
     @Override
@@ -163,12 +161,12 @@ final class ClockSetShards implements MemoryShards {
             boolean counts = counting.chooseEarly(sources);
             graph.findImages(sources, moves);
             if (counts) {
-                counting.countExpanded(sources, moves, store);
+                counting.countExpanded(sources, moves);
             }
             router.route(sources, moves);
         }
         goals.seekDeadlocks();
-        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count, store);
+        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count);
         long work = adapt(count, diagrams.work() - before);
         if (asSets) {
             thin.record(sources, work);
@@ -211,26 +209,13 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<byte[]> snapshot() {
-        StoreCursor cursor = new StoreCursor(store);
-        return new AbstractIterator<>() {
-            @Override
-            protected byte @Nullable [] computeNext() {
-                if (!cursor.advance()) {
-                    return endOfData();
-                }
-                BatchWriter batch = new BatchWriter(graph.sets(), sources.words, BatchWriter.ALONE);
-                do {
-                    batch.add(cursor.markings, cursor.at, cursor.visited, cursor.pending);
-                } while (batch.length() < portions.batchBytes() && cursor.advance());
-                return batch.finish();
-            }
-        };
+        return router.snapshot();
     }
 
     @Override
     public Optional<List<Tally>> countSome() {
         if (uncounted == null) {
-            counting.beginEnd(store);
+            counting.beginEnd();
             uncounted = new StoreCursor(store, group -> !counting.isSkipped(group));
         }
         StoreCursor cursor = uncounted;
@@ -241,7 +226,7 @@ final class ClockSetShards implements MemoryShards {
                 sources.add(cursor.markings, cursor.at, cursor.visited);
             }
             if (sources.size == 0) {
-                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies(store));
+                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());
             }
             work += countSources();
         }

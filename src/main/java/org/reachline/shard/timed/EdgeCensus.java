@@ -3,6 +3,8 @@ package org.reachline.shard.timed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.reachline.graph.Tally;
 import org.reachline.symbolic.Moves;
@@ -12,7 +14,7 @@ import org.reachline.symbolic.StateSets;
 /**
  * Adds up the states and edges of each group of shards. One thread uses it at a time.
  *
- * <p>It is shown each visited state at most once, and a group's sums begin anew when a marking leaves it. So a group is
+ * <p>It is shown each visited state at most once, or takes it over in another owner's sums, and a group's sums begin anew when a marking leaves it. So a group is
  * <i>complete</i> just if it has counted as many states as the store holds. Whatever it was not shown during the search only
  * makes their group incomplete, and such a group is counted from the beginning at the end.
  */
@@ -28,6 +30,9 @@ final class EdgeCensus {
     /** For each configuration, by the number of the {@link Moves#step step}. These stay true wherever the states go. */
     private final BitSet[] firedSteps;
 
+    /** For each configuration, the transitions of those steps, and those that came with another owner's sums. */
+    private final BitSet[] fired;
+
     private final boolean[] switchOnly;
     private final long[] edgesOfSource = new long[StateSets.CAPACITY];
 
@@ -38,6 +43,8 @@ final class EdgeCensus {
         edges = new long[configurations][0];
         firedSteps = new BitSet[configurations];
         Arrays.setAll(firedSteps, _ -> new BitSet());
+        fired = new BitSet[configurations];
+        Arrays.setAll(fired, _ -> new BitSet());
         switchOnly = new boolean[configurations];
     }
 
@@ -64,9 +71,8 @@ final class EdgeCensus {
             int source = moves.sources[move];
             int step = moves.step(move);
             edgesOfSource[source] = Math.addExact(edgesOfSource[source], moves.edges[move]);
-            BitSet fired = firedSteps[sources.configuration(source)];
-            if (!fired.get(step) && moves.edges[move] > 0) {
-                fired.set(step);
+            if (!firedSteps[sources.configuration(source)].get(step) && moves.edges[move] > 0) {
+                noteFired(sources.configuration(source), step);
             }
         }
         for (int source = 0; source < sources.size; source++) {
@@ -76,37 +82,66 @@ final class EdgeCensus {
         }
     }
 
+    private void noteFired(int configuration, int step) {
+        firedSteps[configuration].set(step);
+        if (step != Moves.SWITCH) {
+            Arrays.stream(graph.transitionsOf(step)).forEach(fired[configuration]::set);
+        }
+    }
+
+    /** Returns a group's sums for the configurations in which it has states. What fired may have done so in any group. */
+    Map<Integer, Tally> sumsOf(int group) {
+        Map<Integer, Tally> sums = new TreeMap<>();
+        for (int index = 0; index < states.length; index++) {
+            if (states[index].length > 0 && states[index][group] > 0) {
+                sums.put(index, tallyOf(index, states[index][group], edges[index][group]));
+            }
+        }
+        return sums;
+    }
+
+    /** Adds what {@link #sumsOf} gave another owner. */
+    void add(int group, Map<Integer, Tally> sums) {
+        sums.forEach((configuration, tally) -> {
+            add(configuration, group, tally.states(), tally.edges());
+            fired[configuration].or(BitSet.valueOf(tally.fired()));
+            switchOnly[configuration] |= tally.switchOnly();
+        });
+    }
+
     private void addSource(StateSets sources, int source, int group) {
         int configuration = sources.configuration(source);
-        if (states[configuration].length == 0) {
-            states[configuration] = new long[ShardFunction.GROUPS];
-            edges[configuration] = new long[ShardFunction.GROUPS];
-        }
         long size = graph.sets().diagrams().size(sources.sets[source]);
-        statesOfGroup[group] = Math.addExact(statesOfGroup[group], size);
-        states[configuration][group] += size;
-        long leaving = Math.addExact(edgesOfSource[source], Math.multiplyExact(size, sources.exits(source)));
-        edges[configuration][group] = Math.addExact(edges[configuration][group], leaving);
+        add(
+                configuration,
+                group,
+                size,
+                Math.addExact(edgesOfSource[source], Math.multiplyExact(size, sources.exits(source))));
         switchOnly[configuration] =
                 switchOnly[configuration] || graph.anyOnlySwitching(sources, source, sources.sets[source]);
     }
 
+    private void add(int configuration, int group, long moreStates, long moreEdges) {
+        if (states[configuration].length == 0) {
+            states[configuration] = new long[ShardFunction.GROUPS];
+            edges[configuration] = new long[ShardFunction.GROUPS];
+        }
+        statesOfGroup[group] = Math.addExact(statesOfGroup[group], moreStates);
+        states[configuration][group] += moreStates;
+        edges[configuration][group] = Math.addExact(edges[configuration][group], moreEdges);
+    }
+
     List<Tally> tallies() {
         return IntStream.range(0, states.length)
-                .mapToObj(index -> new Tally(sum(states[index]), sum(edges[index]), fired(index), switchOnly[index]))
+                .mapToObj(index -> tallyOf(index, sum(states[index]), sum(edges[index])))
                 .toList();
+    }
+
+    private Tally tallyOf(int configuration, long stateCount, long edgeCount) {
+        return new Tally(stateCount, edgeCount, fired[configuration].toLongArray(), switchOnly[configuration]);
     }
 
     private static long sum(long[] numbers) {
         return Arrays.stream(numbers).reduce(0, Math::addExact);
-    }
-
-    private long[] fired(int configuration) {
-        BitSet fired = new BitSet();
-        firedSteps[configuration].stream()
-                .filter(step -> step != Moves.SWITCH)
-                .flatMap(step -> Arrays.stream(graph.transitionsOf(step)))
-                .forEach(fired::set);
-        return fired.toLongArray();
     }
 }

@@ -43,12 +43,11 @@ final class MarkingStore implements ClockSets.Roots {
     private final KeySearches searches;
     private final long[] states;
     private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
-    private final Watcher watcher;
     private long size;
 
     // These are by the position of a marking among those that are handled together.
     private final int[] slots = new int[Prefetch.AT_ONCE];
-    private final int[] freshShards = new int[Prefetch.AT_ONCE];
+    private final int[] freshGroups = new int[Prefetch.AT_ONCE];
     private final int[] known = new int[Prefetch.AT_ONCE];
     private final int[] offered = new int[Prefetch.AT_ONCE];
 
@@ -58,15 +57,7 @@ final class MarkingStore implements ClockSets.Roots {
         void accept(int[] markings, int at, int shard, int visited, int pending);
     }
 
-    /** Is told of the visited states that come and go otherwise than by being visited here. */
-    interface Watcher {
-        void restored(int[] markings, int at, int shard, int visited);
-
-        void left(int group);
-    }
-
-    MarkingStore(SetGraph graph, long seed, Watcher watcher, MemoryAccount memory) {
-        this.watcher = watcher;
+    MarkingStore(SetGraph graph, long seed, MemoryAccount memory) {
         this.seed = HashCommon.mix(seed + 1);
         this.memory = memory;
         codec = graph.codec();
@@ -151,14 +142,31 @@ final class MarkingStore implements ClockSets.Roots {
     }
 
     /** Adds a marking that this owner lacks, with its visited set. */
-    void restore(int[] markings, int at, int shard, int visited) {
-        KeyTable table = tableOf(shard);
-        int slot = table.find(markings, at, codec.hash(markings, at));
+    void restore(int[] markings, int at, int group, int visited) {
+        KeyTable table = tableOfGroup(group);
+        restore(table, table.find(markings, at, codec.hash(markings, at)), markings, at, group, visited);
+    }
+
+    /** Does the same for some markings of one group, which is about to hold at least {@code expected}. */
+    void restoreAll(StateSets arrived, int[] visited, int group, int expected) {
+        KeyTable table = tableOfGroup(group);
+        table.reserve(expected);
+        for (int index = 0; index < arrived.size; index++) {
+            searches.set(index, table, arrived.markings[index * words], codec.hash(arrived.markings, index * words));
+        }
+        searches.fetch(arrived.size);
+        for (int index = 0; index < arrived.size; index++) {
+            int slot = searches.find(index, table, arrived.markings, index * words);
+            restore(table, slot, arrived.markings, index * words, group, visited[index]);
+        }
+        searches.end(arrived.size);
+    }
+
+    private void restore(KeyTable table, int slot, int[] markings, int at, int group, int visited) {
         checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
         table.add(slot, markings, at, visited);
         size++;
-        count(markings, at, shard, sets.diagrams().size(visited));
-        watcher.restored(markings, at, shard, visited);
+        count(markings, at, group, sets.diagrams().size(visited));
     }
 
     /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
@@ -173,7 +181,11 @@ final class MarkingStore implements ClockSets.Roots {
         int slot = table.find(marking, 0, codec.hash(marking, 0));
         long added = sets.addUnshared(table.value(slot), expanded);
         table.setValue(slot, ClockSets.unionOf(added));
-        count(marking, 0, shardOf(marking), sets.diagrams().size(ClockSets.newOf(added)));
+        count(
+                marking,
+                0,
+                ShardFunction.groupOf(shardOf(marking)),
+                sets.diagrams().size(ClockSets.newOf(added)));
     }
 
     private int shardOf(int[] marking) {
@@ -211,7 +223,7 @@ final class MarkingStore implements ClockSets.Roots {
                 firstVisits.add(fresh.size);
             }
             if (offered[index] != EMPTY) {
-                freshShards[fresh.size] = shards[index];
+                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]);
                 fresh.add(queue.cells, record, offered[index]);
             }
         }
@@ -220,7 +232,7 @@ final class MarkingStore implements ClockSets.Roots {
             count(
                     fresh.markings,
                     index * words,
-                    freshShards[index],
+                    freshGroups[index],
                     sets.diagrams().size(fresh.sets[index]));
         }
     }
@@ -231,7 +243,7 @@ final class MarkingStore implements ClockSets.Roots {
         return table.value(table.find(queue.cells, record, codec.hash(queue.cells, record))) & ~QUEUED;
     }
 
-    /** Hands over the markings of some shards that have pending states. {@link #release} must follow for their groups. */
+    /** Hands over the markings of some shards that have pending states. {@link #release} or {@link #detach} must follow for their groups. */
     void releasePending(IntPredicate leaves, Visitor leaving) {
         for (RecordQueue queue : frontier.queues()) {
             RecordQueue all = new RecordQueue(words, memory);
@@ -254,7 +266,7 @@ final class MarkingStore implements ClockSets.Roots {
 
     /** Hands over the other markings of some shards of a group, and frees their room. */
     void release(int group, IntPredicate leaves, Visitor leaving) {
-        KeyTable table = tableOf(group * ShardFunction.SHARDS_PER_GROUP);
+        KeyTable table = tableOfGroup(group);
         size -= table.size();
         table.removeIf(slot -> {
             int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
@@ -266,31 +278,50 @@ final class MarkingStore implements ClockSets.Roots {
         size += table.size();
     }
 
+    /** Gives a group's table up. Its states count as this owner's until they are {@link #subtract}ed. */
+    void detach(int group) {
+        size -= tableOfGroup(group).size();
+        tables[group] = null;
+    }
+
+    /** A marking's visited states have left. */
+    void subtract(int[] markings, int at, int group, int visited) {
+        count(markings, at, group, -sets.diagrams().size(visited));
+    }
+
+    /** Keeps the sets of a table in a collection. */
+    static void update(KeyTable table, IntUnaryOperator keep) {
+        table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED));
+    }
+
     @Override
     public void update(IntUnaryOperator keep) {
         for (KeyTable table : tables) {
             if (table != null) {
-                table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED));
+                update(table, keep);
             }
         }
         frontier.queues().forEach(queue -> queue.replace(0, keep));
     }
 
     private void leave(int[] markings, int at, int shard, int visited, int pending, Visitor leaving) {
-        watcher.left(ShardFunction.groupOf(shard));
-        count(markings, at, shard, -sets.diagrams().size(visited));
+        subtract(markings, at, ShardFunction.groupOf(shard), visited);
         leaving.accept(markings, at, shard, visited, pending);
     }
 
-    private void count(int[] markings, int at, int shard, long gained) {
-        statesOfGroup[ShardFunction.groupOf(shard)] += gained;
+    private void count(int[] markings, int at, int group, long gained) {
+        statesOfGroup[group] += gained;
         int configuration = codec.configurationOf(markings, at);
         states[configuration] = Math.addExact(states[configuration], gained);
     }
 
     private KeyTable tableOf(int shard) {
-        KeyTable table = tables[ShardFunction.groupOf(shard)];
-        return table != null ? table : newTable(ShardFunction.groupOf(shard));
+        return tableOfGroup(ShardFunction.groupOf(shard));
+    }
+
+    private KeyTable tableOfGroup(int group) {
+        KeyTable table = tables[group];
+        return table != null ? table : newTable(group);
     }
 
     private KeyTable newTable(int group) {

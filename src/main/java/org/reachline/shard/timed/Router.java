@@ -2,7 +2,10 @@ package org.reachline.shard.timed;
 
 import static org.reachline.clocks.Sets.EMPTY;
 
-import java.util.BitSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,9 @@ final class Router implements ClockSets.Roots {
     private final int words;
     private final LabelledSets sets;
     private final MarkingStore store;
+    private final CountingPlan counting;
     private final Outbox outbox;
+    private final Handover handover;
     private final Offers offers = new Offers();
 
     /** The images for other owners that wait to be interned together. Their markings lie among those of the offers. */
@@ -41,38 +46,35 @@ final class Router implements ClockSets.Roots {
     private final int[] arrivedVisited = new int[StateSets.CAPACITY];
     private final BatchReaders readers;
 
-    /** The groups that still hold markings of shards which this owner has lost. */
-    private final BitSet leavingGroups = new BitSet();
+    /** The pieces of other owners' tables that were read from a checkpoint here. */
+    private final Deque<TablePiece> foreignPieces = new ArrayDeque<>();
 
-    private short[] owners = {};
-    private int self = -1;
+    private Ownership owners = Ownership.NONE;
     private @Nullable SliceTree slices;
 
-    Router(SetGraph graph, MarkingStore store, int batchBytes, MemoryAccount memory) {
+    Router(SetGraph graph, MarkingStore store, CountingPlan counting, int batchBytes, MemoryAccount memory) {
         this.store = store;
+        this.counting = counting;
         codec = graph.codec();
         words = codec.words();
         sets = graph.sets();
         arrived = graph.newSources(StateSets.CAPACITY);
         readers = new BatchReaders(sets, words);
         outbox = new Outbox(sets, words, batchBytes, memory);
+        handover = new Handover(graph, store, counting, outbox, batchBytes, memory);
     }
 
     /** See {@link Shards#assign}. */
-    void assign(ShardMap map, int newSelf) {
-        for (int shard = 0; shard < owners.length; shard++) {
-            int group = ShardFunction.groupOf(shard);
-            if (owners[shard] == self && map.owners()[shard] != newSelf && store.table(group) != null) {
-                leavingGroups.set(group);
-            }
-        }
-        owners = map.owners();
-        self = newSelf;
+    void assign(ShardMap map, int self) {
+        owners = new Ownership(map, self);
         readers.clear();
         outbox.assign(self);
-        if (!leavingGroups.isEmpty()) {
-            store.releasePending(this::isForeign, this::passOn);
-        }
+        handover.assign(owners);
+    }
+
+    /** See {@link Shards#snapshot}. */
+    Iterator<byte[]> snapshot() {
+        return handover.snapshot();
     }
 
     /** See {@link org.reachline.shard.MemoryShards#confine}. */
@@ -99,6 +101,32 @@ final class Router implements ClockSets.Roots {
     }
 
     void absorb(byte[] batch) {
+        if (TablePiece.areIn(batch)) {
+            TablePiece.readAll(batch).forEach(this::absorb);
+        } else {
+            routeAll(batch);
+        }
+    }
+
+    /** A piece's sums hold only while all its shards stay together. */
+    private void absorb(TablePiece piece) {
+        int owner = owners.soleOwner(piece.group(), piece.shards());
+        if (owner == Ownership.SEVERAL || (owner == owners.self && slices != null)) {
+            routeAll(piece.markings());
+        } else if (owner != owners.self) {
+            foreignPieces.add(piece);
+        } else {
+            counting.add(piece.group(), piece.counted());
+            for (BatchReader reader = readers.open(piece.markings());
+                    reader.hasMore();
+                    sets.diagrams().tidy()) {
+                reader.readSome(arrived, arrivedVisited);
+                store.restoreAll(arrived, arrivedVisited, piece.group(), piece.tableSize());
+            }
+        }
+    }
+
+    private void routeAll(byte[] batch) {
         BatchReader reader = readers.open(batch);
         offers.markings = arrived.markings;
         while (reader.hasMore()) {
@@ -120,7 +148,7 @@ final class Router implements ClockSets.Roots {
             if (table != null && table.size() > 0) {
                 int first = group * ShardFunction.SHARDS_PER_GROUP;
                 int[] own = IntStream.range(first, first + ShardFunction.SHARDS_PER_GROUP)
-                        .filter(shard -> !isForeign(shard))
+                        .filter(shard -> !owners.isForeign(shard))
                         .toArray();
                 meter.record(own, own.length, WEIGHT_PER_MARKING * table.size());
             }
@@ -129,17 +157,22 @@ final class Router implements ClockSets.Roots {
     }
 
     boolean hasOutgoing() {
-        return !outbox.isEmpty() || !leavingGroups.isEmpty();
+        return !outbox.isEmpty() || holdsTables();
     }
 
     boolean outgoingIsLarge() {
-        return outbox.isLarge() || !leavingGroups.isEmpty();
+        return outbox.isLarge() || holdsTables();
+    }
+
+    private boolean holdsTables() {
+        return !handover.isEmpty() || !foreignPieces.isEmpty();
     }
 
     void drain(Shards.Outlet outlet) {
-        for (int group; !outbox.isLarge() && (group = leavingGroups.nextSetBit(0)) >= 0; leavingGroups.clear(group)) {
-            store.release(group, this::isForeign, this::passOn);
+        for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
+            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece)));
         }
+        handover.drain(outlet);
         outbox.drain(outlet);
     }
 
@@ -147,6 +180,7 @@ final class Router implements ClockSets.Roots {
     public void update(IntUnaryOperator keep) {
         outbox.update(keep);
         readers.update(keep);
+        handover.update(keep);
     }
 
     /** Takes the marking that begins at {@code at} among those of the offers. */
@@ -154,7 +188,7 @@ final class Router implements ClockSets.Roots {
         long hash = codec.hash(offers.markings, at);
         int shard = ShardFunction.shardOf(clockHash, hash);
         int owner = ownerOf(at, shard);
-        if (owner != self) {
+        if (owner != owners.self) {
             if (ClockSets.isInterned(pending)) {
                 outbox.add(owner, offers.markings, at, visited, pending);
             } else {
@@ -166,7 +200,7 @@ final class Router implements ClockSets.Roots {
             return;
         }
         if (visited != EMPTY) {
-            store.restore(offers.markings, at, shard, visited);
+            store.restore(offers.markings, at, ShardFunction.groupOf(shard), visited);
         }
         if (pending != EMPTY) {
             offers.add(at, hash, shard, pending, fromOtherGroup);
@@ -176,12 +210,8 @@ final class Router implements ClockSets.Roots {
         }
     }
 
-    private boolean isForeign(int shard) {
-        return owners[shard] != self;
-    }
-
     private int ownerOf(int at, int shard) {
-        return slices == null || isForeign(shard) ? owners[shard] : slices.ownerOf(offers.markings, at);
+        return slices == null || owners.isForeign(shard) ? owners.of(shard) : slices.ownerOf(offers.markings, at);
     }
 
     private void passOnDepartures() {
@@ -191,9 +221,5 @@ final class Router implements ClockSets.Roots {
             outbox.add(ownerOf(at, departures.shards[index]), offers.markings, at, EMPTY, departures.sets[index]);
         }
         departures.size = 0;
-    }
-
-    private void passOn(int[] markings, int at, int shard, int visited, int pending) {
-        outbox.add(owners[shard], markings, at, visited, pending);
     }
 }

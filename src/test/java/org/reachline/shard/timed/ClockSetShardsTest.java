@@ -2,13 +2,13 @@ package org.reachline.shard.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.reachline.shard.timed.Owners.deliverAll;
+import static org.reachline.shard.timed.Owners.takeTurn;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,7 +59,7 @@ class ClockSetShardsTest {
         assertThat(refusals).isPositive();
     }
 
-    /** Groups are counted as they are expanded, as they arrive, or at the end, depending on when and how they move. */
+    /** Groups are counted as they are expanded, or at the end, depending on when and how they move. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5, 20, 60, 1_000_000})
     void everyStateIsCountedOnceWheneverItsShardMoves(int turnsBeforeMove) {
@@ -165,36 +165,8 @@ class ClockSetShardsTest {
         return shards;
     }
 
-    private static boolean takeTurn(List<Shards> owners) {
-        boolean any = false;
-        for (Shards owner : owners) {
-            any |= owner.expand();
-        }
-        deliverAll(owners);
-        return any;
-    }
-
-    private static void deliverAll(List<Shards> owners) {
-        List<Runnable> deliveries = new ArrayList<>();
-        for (Shards owner : owners) {
-            while (owner.hasOutgoing()) {
-                owner.drain((receiver, batch) ->
-                        deliveries.add(() -> owners.get(receiver).absorb(batch)));
-            }
-        }
-        deliveries.forEach(Runnable::run);
-    }
-
     private static List<Long> count(List<Shards> owners) {
-        List<Tally> all = new ArrayList<>();
-        for (Shards owner : owners) {
-            Optional<List<Tally>> tallies;
-            do {
-                tallies = owner.countSome();
-            } while (tallies.isEmpty());
-            all.addAll(tallies.get());
-        }
-        Tally sum = all.stream().reduce(Tally::plus).orElseThrow();
+        Tally sum = Owners.tally(owners);
         return List.of(sum.states(), sum.edges());
     }
 }

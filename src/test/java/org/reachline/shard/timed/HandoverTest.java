@@ -1,0 +1,113 @@
+package org.reachline.shard.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.shard.timed.Owners.deliverAll;
+import static org.reachline.shard.timed.Owners.takeTurn;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.shard.Portions;
+import org.reachline.shard.ShardMap;
+import org.reachline.shard.Shards;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Share;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+class HandoverTest {
+    private static final Task LOOP = Task.of(Models.parse(Models.PALLET_LOOP));
+    private static final Share EXPECTED =
+            PlainExplorer.explore(LOOP, 1_000_000).shares().getFirst();
+    private static final int OWNERS = 3;
+
+    /** The owners that restore a checkpoint never see the steps that fired only before it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void countsStayExactThroughMovesAndCheckpointsOfWholeAndDividedGroups(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Shards> owners = newOwners(deal(random, 0.1));
+        owners.getFirst().addEntries();
+        deliverAll(owners);
+        for (boolean going = true; going; ) {
+            for (int turn = random.nextInt(1, 60); turn > 0; turn--) {
+                going = takeTurn(owners);
+            }
+            ShardMap map = deal(random, seed % 2 == 0 ? 0 : 0.1);
+            if (random.nextBoolean()) {
+                move(owners, map);
+            } else {
+                owners = restored(owners, map, random);
+            }
+        }
+        assertThat(shareOf(owners)).isEqualTo(EXPECTED);
+    }
+
+    @Test
+    void groupsThatStayWholeAreNotCountedAgain() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Shards> owners = newOwners(deal(random, 0));
+        owners.getFirst().addEntries();
+        deliverAll(owners);
+        while (takeTurn(owners)) {}
+        assertThat(shareOf(owners)).isEqualTo(EXPECTED);
+        List<Shards> whole = restored(owners, deal(random, 0), random);
+        move(whole, deal(random, 0));
+        List<Shards> divided = restored(whole, deal(random, 1), random);
+
+        assertThat(whole).allMatch(owner -> owner.countSome().isPresent());
+        assertThat(divided).noneMatch(owner -> owner.countSome().isPresent());
+        assertThat(shareOf(whole)).isEqualTo(EXPECTED);
+        assertThat(shareOf(divided)).isEqualTo(EXPECTED);
+    }
+
+    /** Gives each group to one owner, or by some chance each of its shards to any. */
+    private static ShardMap deal(SplittableRandom random, double chanceToDivide) {
+        short[] owners = new short[ShardMap.SHARDS];
+        for (int group = 0; group < ShardFunction.GROUPS; group++) {
+            boolean divided = random.nextDouble() < chanceToDivide;
+            int owner = random.nextInt(OWNERS);
+            for (int bit = 0; bit < ShardFunction.SHARDS_PER_GROUP; bit++) {
+                owners[group * ShardFunction.SHARDS_PER_GROUP + bit] =
+                        (short) (divided ? random.nextInt(OWNERS) : owner);
+            }
+        }
+        return new ShardMap(new byte[0], owners);
+    }
+
+    private static List<Shards> newOwners(ShardMap map) {
+        ClockSetSpace space = new ClockSetSpace(LOOP, new Portions(1 << 11, 1 << 8));
+        List<Shards> owners = IntStream.range(0, OWNERS)
+                .<Shards>mapToObj(self -> space.newShards(new byte[0], new MemoryPool(256 << 20), self))
+                .toList();
+        move(owners, map);
+        return owners;
+    }
+
+    private static void move(List<Shards> owners, ShardMap map) {
+        IntStream.range(0, OWNERS).forEach(self -> owners.get(self).assign(map, self));
+        deliverAll(owners);
+    }
+
+    /** Any owner reads any file, in any order. */
+    private static List<Shards> restored(List<Shards> saving, ShardMap map, SplittableRandom random) {
+        List<byte[]> files = new ArrayList<>();
+        saving.forEach(owner -> owner.snapshot().forEachRemaining(files::add));
+        Collections.shuffle(files, random);
+        List<Shards> owners = newOwners(map);
+        files.forEach(file -> owners.get(random.nextInt(OWNERS)).absorb(file));
+        deliverAll(owners);
+        return owners;
+    }
+
+    private static Share shareOf(List<Shards> owners) {
+        return Owners.tally(owners)
+                .toShare(LOOP.model().configurations().getFirst().transitions().size());
+    }
+}

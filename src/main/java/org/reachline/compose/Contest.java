@@ -35,11 +35,6 @@ final class Contest {
     private static final int FIRST_KNOCKOUT_HANDICAP = 3;
     private static final int LATE_KNOCKOUT_HANDICAP = 8;
 
-    /** A challenger must find this many times the favourite's states while little work is lost by starting again, and later. */
-    private static final double EARLY_MARGIN = 1.25;
-
-    private static final double LATE_MARGIN = 2;
-
     private final TimeScale scale;
     private final Task task;
     private final Workshop workshop;
@@ -142,14 +137,13 @@ final class Contest {
 
     private int leaderOfComponents(long work) {
         long firstWork = workshop.tuning().challengeWork();
-        double margin = nextChallenge == firstWork && known.isEmpty() ? EARLY_MARGIN : LATE_MARGIN;
         nextChallenge = LongMath.saturatedMultiply(work, KNOCKOUT_INTERVAL_GROWTH);
         List<Integer> challengers = IntStream.iterate(0, layouts::has, layout -> layout + 1)
                 .filter(layout -> layout != favourite)
                 .boxed()
                 .toList();
         long allTrials = Math.max(firstWork / FIRST_KNOCKOUT_HANDICAP, work / LATE_KNOCKOUT_HANDICAP);
-        return Knockout.winner(favourite, challengers, allTrials, margin, (layout, most) -> {
+        return Knockout.winner(favourite, challengers, allTrials, (layout, most) -> {
             challenge(new Standings.Trial(layout, most));
             return standings.states(layout).doubleValue();
         });

@@ -4,14 +4,15 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Picks a layout by rounds of trials, each with fewer entrants and more work for each. Which layout has found most states
- * after a hundredth of a task's work tells well which will need least for all of it.
+ * Picks a layout by rounds of trials, each with fewer entrants and more work for each. A layout that finds more states early
+ * mostly needs less work in the end. But such a lead shrinks, so it must be large.
  */
 final class Knockout {
-    private static final List<Round> ROUNDS = List.of(new Round(0.5, 4), new Round(0.25, 1), new Round(0.25, 1));
+    private static final List<Round> ROUNDS =
+            List.of(new Round(0.5, 4, 1), new Round(0.25, 1, 1), new Round(0.25, 1, 2));
 
-    /** A round's share of all work, and how many challengers may survive it. */
-    private record Round(double share, int survivors) {}
+    /** A round's share of all work, how many challengers may survive it, and by what factor they must beat the favourite. */
+    private record Round(double share, int survivors, double margin) {}
 
     private record Result(int layout, double states) {}
 
@@ -22,13 +23,13 @@ final class Knockout {
 
     private Knockout() {}
 
-    /** Returns the favourite, unless a challenger beats it in every round, and by a factor of {@code margin} in the last. */
-    static int winner(int favourite, List<Integer> challengers, long work, double margin, Trial trial) {
+    /** Returns the favourite, unless a challenger beats it in every round. */
+    static int winner(int favourite, List<Integer> challengers, long work, Trial trial) {
         List<Integer> left = challengers;
         for (int index = 0; index < ROUNDS.size() && !left.isEmpty(); index++) {
             Round round = ROUNDS.get(index);
             long each = (long) (work * round.share() / (left.size() + 1));
-            double toBeat = trial.statesFound(favourite, each) * (index == ROUNDS.size() - 1 ? margin : 1);
+            double toBeat = trial.statesFound(favourite, each) * round.margin();
             left = left.stream()
                     .map(layout -> new Result(layout, trial.statesFound(layout, each)))
                     .filter(result -> result.states() > toBeat)

@@ -40,22 +40,16 @@ class ComposerCostTest {
                 .allMatch(witness -> witness.moves().size() <= READABLE_MOVES);
     }
 
-    @ParameterizedTest
-    @CsvSource({"PALLETS, 1e7, 1", "BOTTLING, 1e7, 1"})
-    void followsOnlyWhatIsNewInAnOrderThatTrialsChose(Family family, double states, long maxPolls) {
-        AtomicLong polls = new AtomicLong();
-        new Composer(Store.NONE, new MemoryPool(PLENTY_BYTES)).compose(Task.of(plant(family, states)), new Budget() {
-            @Override
-            public void poll(long statesKnown) {
-                polls.incrementAndGet();
-            }
+    /** Ticking whole sets takes twice as many polls. */
+    @Test
+    void ticksOnlyWhatIsNewOnAPalletLoop() {
+        compose(plant(Family.PALLETS, 1e7), Tuning.DEFAULT, PLENTY_BYTES, 1_100);
+    }
 
-            @Override
-            public boolean seeksOrderFirst() {
-                return true;
-            }
-        });
-        assertThat(polls.get()).isLessThan(maxPolls);
+    /** Ticking only new parts takes seven times as many polls. */
+    @Test
+    void ticksWholeSetsWherePhasesMixFreely() {
+        compose(Models.parse(Lines.endless(7, 20, "")), Tuning.DEFAULT, PLENTY_BYTES, 250);
     }
 
     @Test

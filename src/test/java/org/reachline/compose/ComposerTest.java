@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -161,6 +162,23 @@ class ComposerTest {
                 .outcome();
         assertThat(actual.shares()).isEqualTo(expected.shares());
         assertThat(impatientPolls.get()).isLessThan(patientPolls.get() / 2);
+
+        List<Long> shown = new ArrayList<>();
+        Composition sought = composer.compose(task, new Budget() {
+            @Override
+            public void poll(long statesKnown) {
+                shown.add(statesKnown);
+            }
+
+            @Override
+            public boolean seeksOrderFirst() {
+                return true;
+            }
+        });
+        assertThat(sought.outcome().shares()).isEqualTo(expected.shares());
+        assertThat(sought.components()).doesNotHaveDuplicates();
+        assertThat(shown).hasSizeLessThan(patientPolls.intValue() / 2);
+        assertThat(shown.subList(0, 100)).containsOnly(0L);
         assertThat(memory.usedBytes()).isZero();
     }
 

@@ -15,7 +15,7 @@ class KnockoutTest {
     @Test
     void picksTheFastestLayoutWithinItsWork() {
         AtomicLong spent = new AtomicLong();
-        int winner = Knockout.winner(0, CHALLENGERS, WORK, 2, (layout, work) -> {
+        int winner = Knockout.winner(0, CHALLENGERS, WORK, (layout, work) -> {
             spent.addAndGet(work);
             return work * (20 - Math.abs(layout - 13));
         });
@@ -25,13 +25,13 @@ class KnockoutTest {
 
     @Test
     void keepsTheFavouriteAgainstASmallLead() {
-        assertThat(Knockout.winner(0, CHALLENGERS, WORK, 2, (layout, work) -> work * (20 + layout)))
+        assertThat(Knockout.winner(0, CHALLENGERS, WORK, (layout, work) -> work * (20 + layout)))
                 .isZero();
     }
 
     @Test
     void prefersALayoutThatLastsToOneThatOnlyStartsFast() {
         Knockout.Trial trial = (layout, work) -> layout == 1 ? WORK / 10 : layout == 2 ? 3 * work : work / 2;
-        assertThat(Knockout.winner(0, CHALLENGERS, WORK, 2, trial)).isEqualTo(2);
+        assertThat(Knockout.winner(0, CHALLENGERS, WORK, trial)).isEqualTo(2);
     }
 }

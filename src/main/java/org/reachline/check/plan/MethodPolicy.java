@@ -14,9 +14,9 @@ import java.util.Optional;
  * @param startMillis the search's time at which the trial begins
  * @param headStartMillis for how long composition leads whatever it finds
  * @param trialMillis for how long composition is kept though it does not lead
- * @param repeated whether a composition has been dropped before, so that this one looks for a better order first
+ * @param seeksOrder whether the task is known to be long enough for composition to try other orders first
  */
-record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis, boolean repeated) {
+record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis, boolean seeksOrder) {
     /** Within this, composition answers most small tasks. */
     private static final long QUICK_MILLIS = 600;
 
@@ -43,7 +43,8 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     /** One that was dropped though it was this much faster may lead in a better order, and soon gets a second trial. */
     private static final double NEAR_MISS = 1.2;
 
-    private static final long LEAST_MILLIS_BEFORE_REPEAT = 15_000;
+    /** Trying orders costs little beside this much work. */
+    private static final long LONG_MILLIS = 15_000;
 
     /** Until it has built its components, and perhaps tried some orders, a composition shows no states. */
     private static final long PREPARATION_MILLIS = 800;
@@ -82,14 +83,14 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
         Forecast past = forecast.orElseThrow();
         long toleratedMillis = FORECAST_TOLERANCE * past.cpuMillis() + trialMillis;
         return past.composed()
-                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis, false)
+                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis, past.cpuMillis() > LONG_MILLIS)
                 : new MethodPolicy(timed, toleratedMillis, 0, trialMillis, false);
     }
 
     /** Returns the policy for the trial after one that was dropped at this standing. */
     MethodPolicy next(Standing standing) {
-        if (timed && !repeated && !standing.allKnown() && isFaster(standing, NEAR_MISS)) {
-            long soonMillis = Math.max(standing.searchedMillis(), LEAST_MILLIS_BEFORE_REPEAT);
+        if (timed && !seeksOrder && !standing.allKnown() && isFaster(standing, NEAR_MISS)) {
+            long soonMillis = Math.max(standing.searchedMillis(), LONG_MILLIS);
             return new MethodPolicy(timed, soonMillis, 0, TIMED_TRIAL_MILLIS, true);
         }
         long longerMillis = TRIAL_GROWTH * standing.composedMillis();
@@ -135,7 +136,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
 
     /** Returns how much of the time before its first state is not held against a composition. */
     long mostPreparationMillis() {
-        return repeated ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS;
+        return seeksOrder ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS;
     }
 
     private double lead(Standing standing) {

@@ -168,7 +168,7 @@ final class MethodRace {
 
         @Override
         public boolean seeksOrderFirst() {
-            return policy.repeated();
+            return policy.seeksOrder();
         }
 
         @Override

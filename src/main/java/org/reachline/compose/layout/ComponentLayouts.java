@@ -67,11 +67,15 @@ final class ComponentLayouts {
         kinship = new Kinship(model);
         ceiling = TokenCeiling.of(model);
         kinship.topLevel().forEach(family -> divide(family, meter));
-        graph = new Hypergraph(families.size(), configurations().map(this::signals).toList());
+        graph = new Hypergraph(
+                families.size(), configurations().map(this::signals).toList());
         usual = oriented(graph);
-        int[] changing = Arrays.stream(usual).filter(having(Part::isConstant).negate()).toArray();
+        int[] changing =
+                Arrays.stream(usual).filter(having(Part::isConstant).negate()).toArray();
         int count = Math.min(changing.length, MOST_LIFTED);
-        liftable = IntStream.range(0, count).map(index -> changing[index * changing.length / count]).toArray();
+        liftable = IntStream.range(0, count)
+                .map(index -> changing[index * changing.length / count])
+                .toArray();
     }
 
     /** Whether every level has a complete space. */

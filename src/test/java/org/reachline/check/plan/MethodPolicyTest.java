@@ -57,6 +57,30 @@ final class MethodPolicyTest {
     }
 
     @Test
+    void aCompositionThatHasLedIsKeptWithHalfTheLead() {
+        MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
+
+        assertThat(policy.dropsComposition(withLead(3, 2_500))).isTrue();
+        assertThat(policy.dropsComposition(withLead(3, 20_000))).isFalse();
+        assertThat(policy.dropsComposition(withLead(2, 20_000))).isTrue();
+    }
+
+    @Test
+    void aNearMissSoonGetsOneMoreTrialWithASearchForItsOrder() {
+        MethodPolicy first = MethodPolicy.first(true, Optional.empty());
+        Standing nearMiss = withLead(2, 2_500);
+
+        assertThat(first.seeksOrder()).isFalse();
+        assertThat(first.next(nearMiss)).isEqualTo(new MethodPolicy(true, nearMiss.searchedMillis(), 0, 2_500, true));
+        assertThat(first.next(nearMiss).next(nearMiss).startMillis()).isGreaterThan(3 * nearMiss.searchedMillis());
+        assertThat(first.next(withLead(1, 2_500)).startMillis()).isGreaterThan(3 * nearMiss.searchedMillis());
+    }
+
+    private static Standing withLead(int factor, long composedMillis) {
+        return new Standing(composedMillis, factor * composedMillis * 20_000, false, 30_000, 30_000 * 20_000);
+    }
+
+    @Test
     void aLineThatWasSearchedIsOnlySearched() {
         assertThat(new Race(1e8, 30_000, 3_000).cost(Optional.of(new Forecast(false, 1_500, 20))))
                 .isEqualTo(3_000);

@@ -159,7 +159,7 @@ final class MethodRaceTest {
         });
 
         assertThat(answer).isEqualTo(COMPOSED);
-        assertThat(polls).containsExactly(2, 7);
+        assertThat(polls).containsExactly(2, 8);
         assertThat(exploration.starts).isEqualTo(1);
     }
 
@@ -215,7 +215,8 @@ final class MethodRaceTest {
                 }))
                 .hasRootCauseMessage("full");
 
-        assertThat(reported).containsExactly(false, false, false, true, true, true);
+        // The composition goes on until its states are under 2.5 times those of a typical search.
+        assertThat(reported).startsWith(false, false, false, true).isSorted().hasSize(13);
         assertThat(run.outOfRoom()).isCompletedWithValue(full);
     }
 

@@ -16,8 +16,8 @@ The random tests had missed it because no small model reaches a limit. `SmallLim
 With the rule weakened to "any entry is confirmed", it fails at seed 29.
 
 An outcome is stored unless a path is missing for lack of memory. One that is too long is missing in every run, so that outcome is stored.
-Where stored markings leave no memory for the paths, composition gets 10 s to give them, and then the verdict stands without them.
-The first try answered such a task as from an empty store. That threw away counts which were at hand: a pallet loop of 1.1e7 states then
+Where a kept graph does not give the paths, the task is computed again, and if that fails the verdict stands without them. If its search
+lacked paths the first time too, only composition is tried, for 10 s. The first try answered such a task only as from an empty store. That threw away counts which were at hand: a pallet loop of 1.1e7 states then
 failed in 6 MiB, and had no answer after 70 s in 24 MiB.
 
 ## Findings at a time limit

@@ -23,14 +23,17 @@ import org.reachline.witness.Tracer;
  * goals are searched for anew. Thread-safe, and may block.
  */
 final class GraphReuse {
-    /** Composition has its own ways to find paths, and its stored states. It is left to them after this part of its time. */
-    private static final int COMPOSING_PER_TRACING = 10;
+    /** Both methods have ways to find paths that need their states. It is left to them after this part of their time. */
+    private static final int COMPUTING_PER_TRACING = 10;
 
     private static final long LEAST_TRACING_MILLIS = 1_000;
 
     private final StoredResults results;
     private final MemoryPool memory;
     private final long leastComposedMillis;
+
+    /** An answer from a kept graph, which may lack paths. See {@link KeptGraph#mayFindMorePaths}. */
+    record Reading(Answer answer, boolean mayFindMorePaths) {}
 
     /** Paths are not sought for a task that was composed in less than {@code leastComposedMillis}. */
     GraphReuse(StoredResults results, MemoryPool memory, long leastComposedMillis) {
@@ -67,7 +70,7 @@ final class GraphReuse {
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task. A lack of memory costs only traces. */
-    Optional<Answer> answer(Task task, PlannedRun run) {
+    Optional<Reading> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
         try {
             return results.graph(dynamics).flatMap(kept -> answer(task, dynamics, kept, run));
@@ -76,7 +79,7 @@ final class GraphReuse {
         }
     }
 
-    private Optional<Answer> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
+    private Optional<Reading> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
         if (kept.diagrams().isEmpty()) {
             run.wantGraph();
             return Optional.empty();
@@ -89,9 +92,8 @@ final class GraphReuse {
             List<Witness> witnesses = new ArrayList<>(query.witnesses());
             witnesses.addAll(tracing.trace(task, query.sightings()));
             Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
-            return Optional.of(new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()))
-                    .filter(outcome -> outcome.definitive() || !kept.composed())
-                    .map(Answer::reusing);
+            Outcome outcome = new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks());
+            return Optional.of(new Reading(Answer.reusing(outcome), kept.mayFindMorePaths()));
         } catch (NoVerdictException unsettled) {
             run.throwIfCancelled();
             return Optional.empty();
@@ -107,10 +109,10 @@ final class GraphReuse {
 
         Tracing(KeptGraph kept, PlannedRun run) {
             this.run = run;
-            long millis = kept.cpuMillis() < leastComposedMillis
+            long millis = kept.composed() && kept.cpuMillis() < leastComposedMillis
                     ? 0
-                    : Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPOSING_PER_TRACING);
-            mostMillis = kept.composed() ? millis : Long.MAX_VALUE;
+                    : Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPUTING_PER_TRACING);
+            mostMillis = kept.mayFindMorePaths() ? millis : Long.MAX_VALUE;
         }
 
         List<Witness> trace(Task task, List<Sighting> sightings) {

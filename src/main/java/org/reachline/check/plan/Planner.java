@@ -23,6 +23,7 @@ import org.reachline.compose.Composition;
 import org.reachline.compose.KeptStates;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.Claim;
@@ -226,25 +227,30 @@ public final class Planner implements AutoCloseable {
         CompletableFuture<Optional<Forecast>> forecast =
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
         Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
-        Optional<Answer> queried = graphs.answer(task, run);
-        if (queried.isPresent()) {
-            Answer known = queried.orElseThrow();
-            return known.outcome().definitive()
-                    ? known
-                    : composeForPaths(task, run).orElse(known);
+        Supplier<Answer> race = () -> race(task, profile, forecast.join(), knownStates, options, run);
+        GraphReuse.Reading known = graphs.answer(task, run).orElse(null);
+        if (known == null) {
+            return race.get();
         }
-        return race(task, profile, forecast.join(), knownStates, options, run);
+        if (known.answer().outcome().definitive()) {
+            return known.answer();
+        }
+        try {
+            return known.mayFindMorePaths() ? race.get() : composeForPaths(task, run);
+        } catch (RuntimeException | VirtualMachineError gaveUp) {
+            // The counts and the verdicts stand without the paths.
+            run.throwIfCancelled();
+            run.stopExploring();
+            if (Failures.cause(gaveUp) instanceof InterruptedAttemptException) {
+                throw gaveUp;
+            }
+            return known.answer();
+        }
     }
 
-    /** A search would seek the paths in the same way and memory that have failed, but composition may need far less. */
-    private Optional<Answer> composeForPaths(Task task, PlannedRun run) {
-        try {
-            return Optional.of(compose(
-                    task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS)));
-        } catch (RuntimeException | VirtualMachineError gaveUp) {
-            run.throwIfCancelled();
-            return Optional.empty();
-        }
+    /** A search has failed to find some paths before, but composition may need far less memory. */
+    private Answer composeForPaths(Task task, PlannedRun run) {
+        return compose(task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS));
     }
 
     private Answer race(

@@ -30,6 +30,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.Source;
 import org.reachline.check.TaskSpaces;
+import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
@@ -44,6 +45,7 @@ import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
@@ -62,6 +64,9 @@ final class GraphReuseTest {
     private static final int EDITS_PER_CHAIN = 6;
     private static final CheckOptions ON_THREE_OWNERS =
             new CheckOptions(true, CheckOptions.Method.AUTO, 1, Long.MAX_VALUE, false, 5_000);
+
+    private static final Task WITH_NEW_VIOLATION =
+            Task.of(Models.parse(Models.PUSHER.replace("not ctl.holding or cyl.extended", "not ctl.worn")));
 
     /** It has too many markings, for its time, to be kept unasked. */
     private static final String COUNTERS = """
@@ -147,6 +152,7 @@ final class GraphReuseTest {
                 try (StoredResults results = new StoredResults(store)) {
                     new GraphReuse(results, memory, 0)
                             .answer(task, new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1)))
+                            .map(GraphReuse.Reading::answer)
                             .ifPresent(answer -> {
                                 queried.incrementAndGet();
                                 PlainVerdicts.assertRight(task, answer.outcome().verdicts());
@@ -159,26 +165,57 @@ final class GraphReuseTest {
     }
 
     @Test
-    void thePlannerAnswersAnEditedInvariantWithNeitherMethodInAnyMemory() {
-        Task edited = Task.of(Models.parse(Models.PUSHER.replace("not ctl.holding or cyl.extended", "not ctl.worn")));
-        Task original = Task.of(Models.parse(Models.PUSHER));
-        // With no memory of its own, the first planner cannot compose.
-        assertThat(plan(original, new MemoryPool(0)).source()).isEqualTo(Source.EXPLORED);
+    void aPathThatTheKeptGraphDoesNotGiveIsLeftToANewSearch() {
+        // With no memory of their own, these planners can neither compose nor seek paths.
+        plan(Task.of(Models.parse(Models.PUSHER)), new MemoryPool(0));
 
-        Outcome starved = plan(edited, new MemoryPool(0)).outcome();
-        Answer answer = plan(edited, memory);
+        Answer answer = plan(WITH_NEW_VIOLATION, new MemoryPool(0));
 
-        assertThat(starved.shares()).isEqualTo(answer.outcome().shares());
-        assertThat(starved.witnesses())
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        assertThat(answer.outcome().definitive()).isTrue();
+    }
+
+    @Test
+    void theKeptGraphsVerdictStandsIfThatSearchRunsOutOfMemory() {
+        plan(Task.of(Models.parse(Models.PUSHER)), new MemoryPool(0));
+        FakeExploration search = new FakeExploration(1);
+        search.outcome().completeExceptionally(new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full"));
+        try (Planner planner = new Planner(store, new MemoryPool(0), 0, 0)) {
+            Answer answer = planner.start(
+                            CanonicalTask.of(WITH_NEW_VIOLATION).bytes(),
+                            CheckOptions.DEFAULT,
+                            LocalExplorer.group(1),
+                            _ -> search)
+                    .answer()
+                    .join();
+
+            assertThat(answer.outcome().witnesses())
+                    .anyMatch(witness -> witness.goal().kind() == Goal.Kind.INVARIANT && witness.traceLeftOut());
+        }
+    }
+
+    @Test
+    void aSearchThatLackedPathsIsNotRepeatedInAnyMemory() {
+        byte[] original = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
+        Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
+        Answer untraced =
+                new Answer(withoutPaths(search.outcome().join(), Witness.Path.NOT_FOUND), Source.EXPLORED, List.of());
+        try (StoredResults results = new StoredResults(store)) {
+            new GraphReuse(results, memory, 0).keep(original, untraced, 0, search.markings());
+        }
+
+        Answer starved = plan(WITH_NEW_VIOLATION, new MemoryPool(0));
+        Answer answer = plan(WITH_NEW_VIOLATION, memory);
+
+        assertThat(starved.outcome().shares()).isEqualTo(answer.outcome().shares());
+        assertThat(starved.outcome().witnesses())
                 .isNotEmpty()
-                .containsExactlyInAnyOrderElementsOf(answer.outcome().witnesses().stream()
-                        .map(witness -> witness.goal().kind() == Goal.Kind.DEADLOCK
-                                ? witness
-                                : Witness.untraced(witness.goal(), Witness.Path.NOT_FOUND))
-                        .toList());
-        assertThat(answer.source()).isEqualTo(Source.STORED);
+                .containsExactlyInAnyOrderElementsOf(
+                        withoutPaths(answer.outcome(), Witness.Path.NOT_FOUND).witnesses());
+        assertThat(List.of(starved, answer)).extracting(Answer::source).containsOnly(Source.STORED);
         assertThat(answer.outcome().work().exploredStates()).isZero();
-        Outcomes.assertRight(edited, CanonicalTask.of(edited).restore(answer.outcome()));
+        Outcomes.assertRight(
+                WITH_NEW_VIOLATION, CanonicalTask.of(WITH_NEW_VIOLATION).restore(answer.outcome()));
     }
 
     @ParameterizedTest
@@ -187,11 +224,7 @@ final class GraphReuseTest {
         Task task = Task.of(Models.parse(Models.PUSHER));
         byte[] bytes = CanonicalTask.of(task).bytes();
         FakeExploration search = new FakeExploration(1);
-        Outcome whole = PlainExplorer.explore(CanonicalTask.decode(bytes));
-        List<Witness> untraced = whole.witnesses().stream()
-                .map(witness -> Witness.untraced(witness.goal(), path))
-                .toList();
-        search.outcome().complete(new Outcome(true, whole.shares(), untraced, whole.work()));
+        search.outcome().complete(withoutPaths(PlainExplorer.explore(CanonicalTask.decode(bytes)), path));
         try (Planner planner = new Planner(store, memory)) {
             planner.start(bytes, ON_THREE_OWNERS, LocalExplorer.group(1), _ -> search)
                     .answer()
@@ -313,6 +346,13 @@ final class GraphReuseTest {
                     .answer()
                     .join();
         }
+    }
+
+    private static Outcome withoutPaths(Outcome whole, Witness.Path why) {
+        List<Witness> untraced = whole.witnesses().stream()
+                .map(witness -> Witness.untraced(witness.goal(), why))
+                .toList();
+        return new Outcome(true, whole.shares(), untraced, whole.work());
     }
 
     private static CheckOptions forcing(CheckOptions.Method method) {

@@ -29,11 +29,12 @@ final class Contest {
     private static final int INTERVAL_GROWTH = 4;
     private static final int PLACES_HANDICAP = 2;
     private static final int FIRST_TRIAL_HANDICAP = 3;
-    private static final int PLACES_EARLIER = 21;
+    private static final int PLACES_EARLIER = 8;
 
-    private static final int KNOCKOUT_INTERVAL_GROWTH = 8;
-    private static final int FIRST_KNOCKOUT_HANDICAP = 3;
-    private static final int LATE_KNOCKOUT_HANDICAP = 8;
+    private static final int COMPONENTS_INTERVAL_GROWTH = 8;
+    private static final int UPSIDE_DOWN_HANDICAP = 4;
+    private static final int KNOCKOUT_LATER = 3;
+    private static final int KNOCKOUT_HANDICAP = 8;
 
     private final TimeScale scale;
     private final Task task;
@@ -46,6 +47,7 @@ final class Contest {
     private int favourite;
     private int layoutsTried = 1;
     private long nextChallenge;
+    private long nextKnockout;
     private long statesKnown;
     private boolean polling;
     private boolean begun;
@@ -67,6 +69,7 @@ final class Contest {
         layouts = new Layouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
         nextChallenge = workshop.tuning().challengeWork();
+        nextKnockout = LongMath.saturatedMultiply(nextChallenge, KNOCKOUT_LATER);
     }
 
     Composition run() {
@@ -104,7 +107,7 @@ final class Contest {
 
     private void pollFavourite(Attempt attempt) {
         report(attempt);
-        if (!attempt.searching() || attempt.work() < nextChallenge / (layouts.byPlaces() ? PLACES_EARLIER : 1)) {
+        if (!attempt.searching()) {
             return;
         }
         int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt.work());
@@ -118,6 +121,9 @@ final class Contest {
 
     private int leaderOfPlaces(Attempt attempt) {
         long work = attempt.work();
+        if (work < nextChallenge / PLACES_EARLIER) {
+            return favourite;
+        }
         nextChallenge *= INTERVAL_GROWTH;
         standings.record(favourite, work, attempt.statesFound());
         standings.repeats(favourite, work / PLACES_HANDICAP).forEach(this::challenge);
@@ -131,18 +137,26 @@ final class Contest {
         // Which layouts there are shows only once one has been built.
         challenge(new Standings.Trial(favourite, 0));
         if (!layouts.byPlaces() && known.isEmpty()) {
-            favourite = leaderOfComponents(workshop.tuning().challengeWork());
+            favourite = knockOut(nextKnockout);
         }
     }
 
     private int leaderOfComponents(long work) {
-        long firstWork = workshop.tuning().challengeWork();
-        nextChallenge = LongMath.saturatedMultiply(work, KNOCKOUT_INTERVAL_GROWTH);
+        if (work >= nextChallenge) {
+            nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
+            // The right way up may show few states until just before its end, which a knockout would miss.
+            challenge(new Standings.Trial(favourite == 1 ? 0 : 1, work / UPSIDE_DOWN_HANDICAP));
+        }
+        return work >= nextKnockout ? knockOut(work) : favourite;
+    }
+
+    private int knockOut(long work) {
+        nextKnockout = LongMath.saturatedMultiply(work, COMPONENTS_INTERVAL_GROWTH);
         List<Integer> challengers = IntStream.iterate(0, layouts::has, layout -> layout + 1)
                 .filter(layout -> layout != favourite)
                 .boxed()
                 .toList();
-        long allTrials = Math.max(firstWork / FIRST_KNOCKOUT_HANDICAP, work / LATE_KNOCKOUT_HANDICAP);
+        long allTrials = Math.max(workshop.tuning().challengeWork(), work / KNOCKOUT_HANDICAP);
         return Knockout.winner(favourite, challengers, allTrials, (layout, most) -> {
             challenge(new Standings.Trial(layout, most));
             return standings.states(layout).doubleValue();

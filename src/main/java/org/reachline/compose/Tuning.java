@@ -12,5 +12,5 @@ import org.reachline.compose.layout.Grain;
  * @param guidedWitnessWork how long a path to one goal is sought state by state before sets get their first turn
  */
 record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
-    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 63_000_000, 500_000, 20_000_000);
+    static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 20_000_000);
 }

@@ -177,7 +177,7 @@ class ComposerTest {
         });
         assertThat(sought.outcome().shares()).isEqualTo(expected.shares());
         assertThat(sought.components()).doesNotHaveDuplicates();
-        assertThat(shown).hasSizeLessThan(patientPolls.intValue() / 2);
+        assertThat(shown.size()).isLessThan(patientPolls.intValue() / 2);
         assertThat(shown.subList(0, 100)).containsOnly(0L);
         assertThat(memory.usedBytes()).isZero();
     }

@@ -2,7 +2,7 @@ package org.reachline.graph;
 
 import org.reachline.model.State;
 
-/** A successor of {@link #source()} does not fit the encoding. */
+/** {@link #source()}, or a successor of it, does not fit the encoding. */
 public final class OutgrownException extends RuntimeException {
     private final State source;
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.symbolic.marking.Words;
 import org.reachline.task.MemoryAccount;
 
@@ -42,12 +43,14 @@ public final class Moves {
 
     int[] stepCells = {};
     private final @Nullable SwitchTable[] switches;
+    private final MarkingCodec codec;
     private final int words;
     private final MemoryAccount memory;
 
     /** A switch has its table by the time that it is a move. */
-    Moves(int words, @Nullable SwitchTable[] switches, MemoryAccount memory) {
-        this.words = words;
+    Moves(MarkingCodec codec, @Nullable SwitchTable[] switches, MemoryAccount memory) {
+        this.codec = codec;
+        words = codec.words();
         this.switches = switches;
         this.memory = memory;
     }
@@ -98,6 +101,9 @@ public final class Moves {
             if (words > Words.FEWEST) {
                 writeRest(step, markings, source * words, move * words);
             }
+        }
+        if (codec.hasRegions()) {
+            codec.findClockHashes(targets, size, clockHashes);
         }
     }
 

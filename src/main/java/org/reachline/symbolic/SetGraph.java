@@ -83,7 +83,7 @@ public final class SetGraph {
     }
 
     public Moves newMoves() {
-        return new Moves(codec.words(), shared.switches(), memory);
+        return new Moves(codec, shared.switches(), memory);
     }
 
     public Preimages newPreimages() {
@@ -97,6 +97,18 @@ public final class SetGraph {
                 .mapToLong(codec.nets().get(configuration)::stop)
                 .toArray();
         sink.accept(codec.pack(configuration, declared.marking()), sets.zeros(stops));
+    }
+
+    /** @throws OutgrownException if the state does not fit the codec */
+    public void give(State state, Sink sink) {
+        int[] places = clockPlaces(state);
+        long[] stops = Arrays.stream(places)
+                .mapToLong(codec.nets().get(state.configuration())::stop)
+                .toArray();
+        sink.accept(
+                codec.pack(state),
+                new SingleStates(sets)
+                        .setOf(stops, (_, clock) -> Math.min(state.clocks()[places[clock]], stops[clock]), 1));
     }
 
     /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
@@ -124,6 +136,9 @@ public final class SetGraph {
             finderOf(configuration).find(from, members, count, moves);
         }
         moves.stepCells = shared.steps().cells;
+        if (codec.hasRegions()) {
+            codec.findClockHashes(from.markings, from.size, from.clockHashes);
+        }
     }
 
     private void clearTablesIfLarge() {

@@ -11,7 +11,6 @@ import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
 import org.reachline.semantics.Net;
 import org.reachline.semantics.Successors;
-import org.reachline.symbolic.marking.Field;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.MemoryAccount;
 
@@ -115,7 +114,7 @@ public final class SingleStateSearch implements AutoCloseable {
         boolean affordable = all * workPerEdge(clocks.length) <= mostWork - work;
         for (int source = 0; affordable && source < sources.size; source++) {
             State state = codec.unpack(sources.markings, source * sources.words);
-            Marking marking = markingOf(state, state);
+            Marking marking = markingOf(state);
             affordable = singles.allMatch(sources.sets[source], values -> expand(marking, values) >= 0);
         }
         return affordable;
@@ -181,14 +180,14 @@ public final class SingleStateSearch implements AutoCloseable {
             return -1;
         }
         for (int index = 0; index < edges.size(); index++) {
-            note(state, edges.get(index).target());
+            note(edges.get(index).target());
         }
         expandedStates++;
         return edges.size();
     }
 
-    private void note(State source, State target) {
-        Marking marking = markingOf(source, target);
+    private void note(State target) {
+        Marking marking = markingOf(target);
         key[0] = marking.index;
         for (int clock = 0; clock < marking.stops.length; clock++) {
             key[clock + 1] = (int) Math.min(target.clocks()[marking.clockPlaces[clock]], marking.stops[clock]);
@@ -196,31 +195,26 @@ public final class SingleStateSearch implements AutoCloseable {
         states.intern(key, 0, marking.stops.length + 1);
     }
 
-    private Marking markingOf(State source, State target) {
+    private Marking markingOf(State target) {
         int places = target.marking().length;
         System.arraycopy(target.marking(), 0, key, 0, places);
         key[places] = target.configuration();
         int record = markingNumbers.intern(key, 0, places + 1);
         if (markingNumbers.get(record, 0) == 0) {
-            addMarking(source, target);
+            addMarking(target);
             markingNumbers.set(record, 0, markings.size());
         }
         return markings.get(markingNumbers.get(record, 0) - 1);
     }
 
-    private void addMarking(State source, State target) {
+    private void addMarking(State target) {
         int configuration = target.configuration();
         int[] tokens = target.marking();
-        for (Field counter : codec.fields(configuration).counters()) {
-            if (tokens[counter.places[0]] > counter.mask) {
-                throw new OutgrownException(source);
-            }
-        }
         work += WORK_PER_MARKING + (long) WORK_PER_PLACE_OF_MARKING * tokens.length;
         markings.add(new Marking(
                 markings.size(),
                 new State(configuration, tokens, new long[tokens.length]),
-                codec.pack(configuration, tokens),
+                codec.pack(target),
                 graph.clockPlaces(target),
                 codec.nets().get(configuration)));
     }

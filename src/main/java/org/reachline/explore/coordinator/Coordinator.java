@@ -29,7 +29,7 @@ import org.reachline.task.Witness;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost, or from the beginning if the encoding is outgrown. A {@link SearchController}
+ * turn out to be lost, or from the beginning if the encoding is outgrown or a better one is found. A {@link SearchController}
  * takes them to the counts, and {@link AfterCount} on
  * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a
  * verdict. With a core to spare, it begins on those paths during the search.
@@ -134,6 +134,8 @@ public final class Coordinator extends Actor {
                 restart = () -> recovery.findNewest(this::startFrom);
             } else if (note instanceof Note.Outgrown(State source)) {
                 restart = () -> startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
+            } else if (note instanceof Note.Reencoded(byte[] encoding)) {
+                restart = () -> startFrom(Manifest.empty(encoding));
             }
         }
     }

@@ -208,6 +208,7 @@ final class Owner implements AutoCloseable {
     Status status(long networkBytes) {
         chargeTime();
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
+        shards.takeBetterEncoding().ifPresent(encoding -> notes.add(new Note.Reencoded(encoding)));
         if (shards instanceof BackwardShards backward) {
             backward.takeAnswers().forEach(answer -> notes.add(new Note.Answered(answer)));
         }

@@ -56,21 +56,25 @@ public final class ClockSetSpace implements StateSpace {
         Unboundedness.check(nets, task().entries().stream().map(nets::declared).toList());
     }
 
-    /** An encoding has as many bytes as its codec's generosity. */
     @Override
     public byte[] widen(byte[] encoding, State source) {
         Unboundedness.check(nets, List.of(source));
-        return new byte[codecOf(encoding).nextGenerosity()];
+        SetEncoding old = SetEncoding.of(encoding);
+        return new SetEncoding(codecOf(old).nextGenerosity(), old.seedSpacing(), old.regions()).toBytes();
     }
 
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
-        return withAccount(pool, memory -> new ClockSetShards(codecOf(encoding), growth, memory, seed, portions));
+        SetEncoding parts = SetEncoding.of(encoding);
+        return withAccount(
+                pool,
+                memory -> new ClockSetShards(codecOf(parts), parts.seedSpacing(), growth, memory, seed, portions));
     }
 
     @Override
     public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool pool, SpillFiles files) {
-        return withAccount(pool, memory -> new LayeredPaths(codecOf(encoding), goals, memory, files, portions));
+        return withAccount(
+                pool, memory -> new LayeredPaths(codecOf(SetEncoding.of(encoding)), goals, memory, files, portions));
     }
 
     /** Makes what will close its own account. */
@@ -85,11 +89,11 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     /** The first owner builds it, and the others wait for it. */
-    private synchronized MarkingCodec codecOf(byte[] encoding) {
-        if (open == null || open.generosity() != encoding.length) {
-            open = new MarkingCodec(nets, encoding.length);
+    private synchronized MarkingCodec codecOf(SetEncoding encoding) {
+        if (open == null || open.generosity() != encoding.generosity()) {
+            open = new MarkingCodec(nets, encoding.generosity());
         }
-        return open;
+        return encoding.regions() == null ? open : open.with(encoding.regions());
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.graph.OutgrownException;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.semantics.Nets;
@@ -32,7 +33,11 @@ public final class MarkingCodec {
     /** For each configuration in turn, the spare bits of its counters in each word. */
     private final int[] overflowBits;
 
+    /** For each configuration, or none if it has no regions. */
+    private final Regions.Sum[] regionSums;
+
     public MarkingCodec(Nets nets, int generosity) {
+        regionSums = new Regions.Sum[0];
         this.nets = nets;
         this.generosity = generosity;
         order = new PlaceOrder(nets);
@@ -64,6 +69,27 @@ public final class MarkingCodec {
                 overflowBits[configuration * words + counter.word] |= counter.overflowBit();
             }
         }
+    }
+
+    private MarkingCodec(MarkingCodec plain, Regions regions) {
+        nets = plain.nets;
+        order = plain.order;
+        generosity = plain.generosity;
+        configurationMask = plain.configurationMask;
+        fields = plain.fields;
+        words = plain.words;
+        overflowBits = plain.overflowBits;
+        regionSums = new Regions.Sum[fields.length];
+        Arrays.setAll(regionSums, configuration -> regions.new Sum(fields[configuration], order, configuration));
+    }
+
+    /** Returns a codec that packs alike, and whose {@link #clockHash} is a marking's region. */
+    public MarkingCodec with(Regions regions) {
+        return new MarkingCodec(this, regions);
+    }
+
+    public boolean hasRegions() {
+        return regionSums.length > 0;
     }
 
     /** Returns a place that a transition changes, or -1 if there is none. All those are of one component. */
@@ -98,6 +124,16 @@ public final class MarkingCodec {
     /** The marking's words begin at {@code at}. */
     public int configurationOf(int[] markings, int at) {
         return markings[at] & configurationMask;
+    }
+
+    /** @throws OutgrownException if the state's marking does not fit */
+    public int[] pack(State state) {
+        for (Field counter : fields[state.configuration()].counters()) {
+            if (state.marking()[counter.places[0]] > counter.mask) {
+                throw new OutgrownException(state);
+            }
+        }
+        return pack(state.configuration(), state.marking());
     }
 
     /** The tokens fit. */
@@ -167,9 +203,19 @@ public final class MarkingCodec {
         return next;
     }
 
-    /** Returns a hash of which timed places are marked. See {@link Fields#clockHash}. */
+    /** Returns the marking's region if there are any, and else a hash of which timed places are marked. See {@link Fields#clockHash}. */
     public int clockHash(int[] markings, int at) {
-        return fields[configurationOf(markings, at)].clockHash(markings, at);
+        int configuration = configurationOf(markings, at);
+        return hasRegions()
+                ? regionSums[configuration].of(markings, at)
+                : fields[configuration].clockHash(markings, at);
+    }
+
+    /** Writes the {@link #clockHash} of each of the first few markings. */
+    public void findClockHashes(int[] markings, int count, int[] hashes) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = clockHash(markings, index * words);
+        }
     }
 
     /** Returns a hash of the whole marking, whose high bits are the best. */

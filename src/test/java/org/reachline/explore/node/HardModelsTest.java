@@ -3,7 +3,10 @@ package org.reachline.explore.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
+import org.reachline.shard.Portions;
+import org.reachline.shard.StateSpace;
+import org.reachline.shard.timed.ClockSetSpace;
+import org.reachline.shard.timed.DeepSearchTest;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
@@ -73,6 +80,27 @@ class HardModelsTest {
         assertThatThrownBy(() -> explore(Models.GROWS_BEHIND_TESTS_FOR_ZERO, 128 << 20, 200_000))
                 .hasMessageContaining("more than 200000 states")
                 .hasMessageContaining("buffers with the most values");
+    }
+
+    @Test
+    void aDeepNarrowSearchStartsAgainWithTheEncodingThatItsOwnerProposes() {
+        Task task = DeepSearchTest.line("");
+        StateSpace real = new ClockSetSpace(task, new Portions(1 << 12, 1 << 12));
+        List<Integer> encodingLengths = new CopyOnWriteArrayList<>();
+        StateSpace watched = Reflection.newProxy(StateSpace.class, (_, method, arguments) -> {
+            if (method.getName().equals("newShards")) {
+                encodingLengths.add(((byte[]) arguments[0]).length);
+            }
+            return method.invoke(real, arguments);
+        });
+        try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(512 << 20), _ -> watched)) {
+            Outcome outcome = explorer.start(new byte[0], Grids.options(0, Long.MAX_VALUE, 5_000), 2)
+                    .outcome()
+                    .join();
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(4_911_248);
+        }
+        assertThat(encodingLengths.getFirst()).isZero();
+        assertThat(encodingLengths.getLast()).isPositive();
     }
 
     @Test

@@ -174,7 +174,7 @@ class ClockSetShardsTest {
         return any;
     }
 
-    private static void deliverAll(List<Shards> owners) {
+    static void deliverAll(List<Shards> owners) {
         List<Runnable> deliveries = new ArrayList<>();
         for (Shards owner : owners) {
             while (owner.hasOutgoing()) {
@@ -185,7 +185,7 @@ class ClockSetShardsTest {
         deliveries.forEach(Runnable::run);
     }
 
-    private static List<Long> count(List<Shards> owners) {
+    static List<Long> count(List<Shards> owners) {
         List<Tally> all = new ArrayList<>();
         for (Shards owner : owners) {
             Optional<List<Tally>> tallies;

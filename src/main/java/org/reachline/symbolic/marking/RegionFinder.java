@@ -1,0 +1,137 @@
+package org.reachline.symbolic.marking;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.State;
+
+/**
+ * Chooses {@link Regions} from the moves of a walk. Their weights are a place invariant, modulo 1, of all but the rarest
+ * moves, and as random as that allows. Take a bottling line whose rolls have 241 labels. The labels that are left and the
+ * bottles that are in the line have the same sum, modulo 241, until a full pallet leaves. One thread uses it at a time.
+ */
+public final class RegionFinder {
+    private static final int NEVER_RARE = Integer.MAX_VALUE;
+
+    private final PlaceOrder order;
+    private final int classes;
+
+    /** Counts the moves by their effect, which lists a class and the change of its tokens in turn. */
+    private final Map<IntArrayList, Integer> effects = new LinkedHashMap<>();
+
+    /** By class, how many tokens the walk has taken or put. */
+    private final long[] changes;
+
+    private int moves;
+
+    public RegionFinder(PlaceOrder order) {
+        this.order = order;
+        classes = order.classLimit();
+        changes = new long[classes];
+    }
+
+    /** Takes the next move of the walk. */
+    public void add(State source, State target) {
+        IntArrayList effect = effectOf(source, target);
+        for (int at = 0; at < effect.size(); at += 2) {
+            changes[effect.getInt(at)] += Math.abs(effect.getInt(at + 1));
+        }
+        effects.merge(effect, 1, Integer::sum);
+        moves++;
+    }
+
+    /** Takes another move, after all of the walk's. If the walk has done without it, it will stay within a region. */
+    public void addOther(State source, State target) {
+        effects.putIfAbsent(effectOf(source, target), NEVER_RARE);
+    }
+
+    /** Returns regions whose weights, and each counter's high bits, change in at most one of so many moves of the walk. */
+    public Regions find(int movesPerChange) {
+        long[] @Nullable [] rows = new long[classes][];
+        long rare = 0;
+        for (Map.Entry<IntArrayList, Integer> effect :
+                effects.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+            rare += effect.getValue();
+            if (rare > moves / movesPerChange) {
+                addRow(rows, effect.getKey());
+            }
+        }
+        int[] shifts = Arrays.stream(changes)
+                .mapToInt(change ->
+                        Math.min(Integer.SIZE - 1, Fields.bitsFor(change * movesPerChange / Math.max(1, moves))))
+                .toArray();
+        return new Regions(solve(rows), shifts);
+    }
+
+    /**
+     * Adds an effect to a matrix in echelon form, by Euclid's algorithm on whole rows. A row lies at the index of its first
+     * number that is not 0. Should a number overflow, the regions will only be worse.
+     */
+    private void addRow(long[] @Nullable [] rows, IntArrayList effect) {
+        long[] row = new long[classes];
+        for (int at = 0; at < effect.size(); at += 2) {
+            row[effect.getInt(at)] = effect.getInt(at + 1);
+        }
+        for (int column = 0; column < classes; column++) {
+            while (row[column] != 0) {
+                long[] pivot = rows[column];
+                if (pivot == null) {
+                    rows[column] = row;
+                    return;
+                }
+                long quotient = row[column] / pivot[column];
+                for (int index = column; index < classes; index++) {
+                    row[index] -= quotient * pivot[index];
+                }
+                if (row[column] != 0) {
+                    rows[column] = row;
+                    row = pivot;
+                }
+            }
+        }
+    }
+
+    /** Returns weights under which each row changes the sum by a whole number. Those that the rows leave free are random. */
+    private long[] solve(long[] @Nullable [] rows) {
+        long[] weights = new SplittableRandom(0).longs(classes).toArray();
+        for (int column = classes - 1; column >= 0; column--) {
+            long[] row = rows[column];
+            if (row != null) {
+                long rest = 0;
+                for (int index = column + 1; index < classes; index++) {
+                    rest += row[index] * weights[index];
+                }
+                weights[column] = BigInteger.ONE
+                        .shiftLeft(Long.SIZE)
+                        .subtract(BigInteger.valueOf(rest))
+                        .divide(BigInteger.valueOf(row[column]))
+                        .longValue();
+            }
+        }
+        return weights;
+    }
+
+    private IntArrayList effectOf(State source, State target) {
+        int[] byClass = new int[classes];
+        addTokens(target, 1, byClass);
+        addTokens(source, -1, byClass);
+        IntArrayList effect = new IntArrayList();
+        for (int placeClass = 0; placeClass < classes; placeClass++) {
+            if (byClass[placeClass] != 0) {
+                effect.add(placeClass);
+                effect.add(byClass[placeClass]);
+            }
+        }
+        return effect;
+    }
+
+    private void addTokens(State state, int sign, int[] byClass) {
+        for (int place = 0; place < state.marking().length; place++) {
+            byClass[order.classOf(state.configuration(), place)] += sign * state.marking()[place];
+        }
+    }
+}

@@ -1,10 +1,11 @@
 package org.reachline.semantics;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 
 /**
@@ -15,34 +16,27 @@ import org.reachline.model.State;
  * nowhere, since there may be no way back from those. From a state without an edge it goes back a little.
  */
 public final class RandomWalk {
-    private static final int MOST_EDGES = 64;
+    private static final int MOST_EDGES = 32;
     private static final int RECENT_MARKINGS = 1 << 14;
     private static final int REMEMBERED_STEPS = 64;
 
-    /** About so many markings of each leg are kept for good, chosen by their hashes. */
-    private static final int SAMPLES_PER_LEG = 512;
-
-    /** Another lap of a cycle meets only a few of the very markings that the first has met. */
-    private static final int MOST_OLD_SAMPLES = 3;
-
-    private static final int MOST_STEPS_PER_MARKING = 16;
-
     private final Nets nets;
     private final Successors successors;
+    private final Stepper[] steppers;
+    private final List<Step> steps = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(0);
     private final long[] recent = new long[RECENT_MARKINGS];
-    private final LongOpenHashSet samples = new LongOpenHashSet();
     private final State[] history = new State[REMEMBERED_STEPS];
-    private int stepsPerSample = 1;
     private int position;
     private int stepsInVain;
-    private int legSteps;
-    private int newMarkings;
-    private int oldSamples;
+
+    private record Step(long delay, int[] transitions) {}
 
     public RandomWalk(Nets nets) {
         this.nets = nets;
         successors = new Successors(nets);
+        steppers = new Stepper[nets.size()];
+        Arrays.setAll(steppers, configuration -> new Stepper(nets.get(configuration)));
         Arrays.fill(history, nets.declared(nets.task().entries().getFirst()));
     }
 
@@ -51,62 +45,50 @@ public final class RandomWalk {
         return history[position];
     }
 
-    /** Begins a <i>leg</i>, which will have about so many steps. */
-    public void beginLeg(int steps) {
-        stepsPerSample = Math.max(1, Integer.highestOneBit(steps / SAMPLES_PER_LEG));
-        legSteps = 0;
-        newMarkings = 0;
-        oldSamples = 0;
-    }
-
-    /** Whether the leg has led through markings that are new to the walk. */
-    public boolean legIsNew() {
-        return oldSamples <= MOST_OLD_SAMPLES && newMarkings >= legSteps / MOST_STEPS_PER_MARKING;
-    }
-
-    /** @throws org.reachline.task.NoVerdictException if a place would hold more tokens than an int */
-    public void step() {
-        legSteps++;
-        List<Successors.Edge> edges = successors.of(state(), MOST_EDGES);
-        if (edges.isEmpty()) {
-            position = Math.floorMod(position - random.nextInt(1, REMEMBERED_STEPS), REMEMBERED_STEPS);
-            return;
+    /**
+     * Moves on, and returns whether to a marking that it has not seen lately.
+     *
+     * @throws org.reachline.task.NoVerdictException if a place would hold more tokens than an int
+     */
+    public boolean step() {
+        State next = stepsInVain < REMEMBERED_STEPS ? takeOrdinaryStep(state()) : null;
+        if (next == null) {
+            List<Successors.Edge> edges = successors.of(state(), MOST_EDGES);
+            if (edges.isEmpty()) {
+                position = Math.floorMod(position - random.nextInt(1, REMEMBERED_STEPS), REMEMBERED_STEPS);
+                return false;
+            }
+            next = edges.get(random.nextInt(edges.size())).target();
         }
-        State next = choose(edges);
         position = (position + 1) % REMEMBERED_STEPS;
         history[position] = next;
-        long hash = hashOf(next);
-        if (isRecent(hash)) {
-            stepsInVain++;
-            return;
-        }
+        long hash = hashOfMarking(next);
+        stepsInVain = isRecent(hash) ? stepsInVain + 1 : 0;
         recent[slotOf(hash)] = hash;
-        stepsInVain = 0;
-        newMarkings++;
-        if ((hash & stepsPerSample - 1) == 0 && !samples.add(hash)) {
-            oldSamples++;
-        }
+        return stepsInVain == 0;
     }
 
-    private State choose(List<Successors.Edge> edges) {
-        int first = random.nextInt(edges.size());
-        State best = edges.get(first).target();
-        int bestRank = 0;
-        for (int index = 0; index < edges.size() && edges.size() > 1 && bestRank < 3; index++) {
-            Successors.Edge edge = edges.get((first + index) % edges.size());
-            boolean wanted = stepsInVain > REMEMBERED_STEPS || isOrdinary(edge);
-            int rank = (wanted ? 2 : 0) + (isRecent(hashOf(edge.target())) ? 0 : 1);
-            if (rank > bestRank) {
-                best = edge.target();
-                bestRank = rank;
+    /** Returns null if there is none. Firing is the larger cost, so it fires only until a step finds a new marking. */
+    private @Nullable State takeOrdinaryStep(State source) {
+        int configuration = source.configuration();
+        Stepper stepper = steppers[configuration];
+        steps.clear();
+        stepper.visitSteps(source, nets.isUrgent(configuration, source.marking()), (wait, transitions, count) -> {
+            if (!nets.get(configuration).anytime(transitions[0])) {
+                steps.add(new Step(wait, Arrays.copyOf(transitions, count)));
             }
+            return steps.size() < MOST_EDGES;
+        });
+        if (steps.isEmpty()) {
+            return null;
         }
-        return best;
-    }
-
-    private boolean isOrdinary(Successors.Edge edge) {
-        return edge.via() == Successors.Edge.STEP
-                && !nets.get(edge.target().configuration()).anytime(edge.starter());
+        int places = source.marking().length;
+        State target = new State(configuration, new int[places], new long[places]);
+        do {
+            Step step = steps.remove(random.nextInt(steps.size()));
+            stepper.fire(source, step.delay(), step.transitions(), step.transitions().length, target);
+        } while (!steps.isEmpty() && isRecent(hashOfMarking(target)));
+        return target;
     }
 
     private boolean isRecent(long hash) {
@@ -117,8 +99,8 @@ public final class RandomWalk {
         return (int) (hash >>> Integer.SIZE) & RECENT_MARKINGS - 1;
     }
 
-    private static long hashOf(State state) {
-        long hash = state.configuration() + 1;
+    public static long hashOfMarking(State state) {
+        long hash = state.configuration() + 1L;
         for (int tokens : state.marking()) {
             hash = hash * 0x9E3779B97F4A7C15L + tokens;
         }

@@ -138,11 +138,6 @@ public interface Shards extends AutoCloseable {
     /** Returns the goals that were met since the last call. An owner tells of each goal once. */
     List<Sighting> takeSightings();
 
-    /** Returns, once, an encoding with which the search would end sooner although it had to start again. It need not. */
-    default Optional<byte[]> takeBetterEncoding() {
-        return Optional.empty();
-    }
-
     /** Returns a sample of about this many edges. */
     Sample takeSample(int size);
 

@@ -55,7 +55,17 @@ public interface StateSpace {
         return Optional.empty();
     }
 
-    /** Whether the order of expansion matters so much that all owners should keep in step. */
+    /** Begins to look for a better encoding than that of a search which has stayed narrow, unless there can be none. */
+    default Optional<Scout> scout(byte[] encoding, MemoryPool memory) {
+        return Optional.empty();
+    }
+
+    /** Returns how to divide the markings, if the encoding settles that. */
+    default Optional<Partition> partition(byte[] encoding) {
+        return Optional.empty();
+    }
+
+    /** Whether the order of expansion matters so much that owners without a {@link #partition} should keep in step. */
     default boolean needsRounds() {
         return false;
     }

@@ -12,6 +12,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.shard.Division;
+import org.reachline.shard.Partition;
 import org.reachline.shard.ShardMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ final class Balancer {
 
     private final Session session;
     private final long startNanos;
+    private final Optional<Partition> partition;
     private Order.Assign current;
     private long memoryBytes;
     private long wideNanos;
@@ -57,7 +59,8 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork) {
+    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Partition> partition) {
+        this.partition = partition;
         this.session = session;
         current = new Order.Assign(1, owners, map);
         peakPending = (double) pendingWork;
@@ -90,7 +93,8 @@ final class Balancer {
         if (peakPending < SpillPolicy.CHAIN_FRONTIER) {
             forMemory = Math.min(forMemory, current.owners().size());
         }
-        return Math.max(session.space().usefulOwners((long) peakPending), forMemory);
+        int forWork = partition.map(Partition::usefulOwners).orElseGet(() -> session.space().usefulOwners((long) peakPending));
+        return Math.max(forWork, forMemory);
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
@@ -112,7 +116,7 @@ final class Balancer {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
         double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
-        return owners.size() > 1 && waited() && isLong(sinceSurveyNanos()) && utilisation < BALANCED_UTILISATION;
+        return partition.isEmpty() && owners.size() > 1 && waited() && isLong(sinceSurveyNanos()) && utilisation < BALANCED_UTILISATION;
     }
 
     /** Returns how many edges each owner should sample. */
@@ -130,15 +134,15 @@ final class Balancer {
         if (owners.size() == 1) {
             return Optional.of(new Order.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
         }
-        Division division = session.space()
-                .divide(surveys.stream().map(Note.Surveyed::sample).toList(), owners.size(), map.function());
+        Division division = partition.map(known -> known.divideAmong(owners.size())).orElseGet(() -> session.space()
+                .divide(surveys.stream().map(Note.Surveyed::sample).toList(), owners.size(), map.function()));
         boolean sameShards = Arrays.equals(division.function(), map.function());
         int[] newIndexes = current.owners().stream().mapToInt(owners::indexOf).toArray();
         short[] present = new short[ShardMap.SHARDS];
         for (int shard = 0; shard < present.length; shard++) {
             present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
         }
-        double[] speeds = speeds(owners, surveys);
+        double[] speeds = speeds(owners, partition.isEmpty() ? surveys : List.of());
         short[] dealt = ShardDealer.deal(division, speeds, present);
         boolean aboutAsGood = sameShards
                 && owners.equals(current.owners())

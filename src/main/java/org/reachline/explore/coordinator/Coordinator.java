@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
+import org.reachline.shard.Partition;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
@@ -29,7 +31,7 @@ import org.reachline.task.Witness;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost, or from the beginning if the encoding is outgrown or a better one is found. A {@link SearchController}
+ * turn out to be lost, or from the beginning if the encoding is outgrown or {@link Scouting} finds a better one. A {@link SearchController}
  * takes them to the counts, and {@link AfterCount} on
  * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a
  * verdict. With a core to spare, it begins on those paths during the search.
@@ -50,6 +52,7 @@ public final class Coordinator extends Actor {
     private final SpillPolicy spill;
     private final Ledger ledger = new Ledger();
     private final Handle handle;
+    private final Scouting scouting;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
@@ -93,6 +96,7 @@ public final class Coordinator extends Actor {
         checkpoints = new Checkpoints(session, this, log, roster);
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new Recovery(session, this, checkpoints, handle::members);
+        scouting = new Scouting(session, ledger, handle, better -> restart = () -> startFrom(Manifest.empty(better)));
         startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
@@ -110,11 +114,13 @@ public final class Coordinator extends Actor {
         }
         roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
-        int useful = session.space().usefulOwners(manifest.pendingWork());
+        scouting.allow(!spill.spilling());
+        Optional<Integer> planned = session.space().partition(manifest.encoding()).map(Partition::usefulOwners);
+        int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
-        int workers = options.spread() > 0 || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : 1;
+        int workers = options.spread() > 0 || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : planned.orElse(1);
         roster.enlist(
                 handle.members(),
                 workers,
@@ -134,8 +140,6 @@ public final class Coordinator extends Actor {
                 restart = () -> recovery.findNewest(this::startFrom);
             } else if (note instanceof Note.Outgrown(State source)) {
                 restart = () -> startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
-            } else if (note instanceof Note.Reencoded(byte[] encoding)) {
-                restart = () -> startFrom(Manifest.empty(encoding));
             }
         }
     }
@@ -186,6 +190,9 @@ public final class Coordinator extends Actor {
         if (afterCount != null && afterCount.advance()) {
             return 0;
         }
+        if (searching && scouting.advance()) {
+            return 0;
+        }
         boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
     }
@@ -199,6 +206,7 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
+        scouting.stop();
         endAfterCount();
         checkpoints.abandonDraft();
         roster.dismissAll(() -> {
@@ -262,6 +270,7 @@ public final class Coordinator extends Actor {
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
+        scouting.stop();
         endAfterCount();
         handle.show(ledger.traced(0));
         Runnable begin = () -> {
@@ -297,6 +306,7 @@ public final class Coordinator extends Actor {
     }
 
     private void leave() {
+        scouting.stop();
         endAfterCount();
         searching = false;
         roster.dismissAll(() -> {});

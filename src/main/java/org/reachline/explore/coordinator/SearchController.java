@@ -18,6 +18,7 @@ import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Division;
+import org.reachline.shard.Partition;
 import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
@@ -84,17 +85,21 @@ final class SearchController {
         this.session = session;
         this.options = options;
         this.parts = parts;
-        balancer = new Balancer(session, parts.roster().ready(), firstMap(from), from.pendingWork());
+        Optional<Partition> partition = session.space().partition(from.encoding());
+        balancer = new Balancer(session, parts.roster().ready(), firstMap(from, partition), from.pendingWork(), partition);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
     }
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
-    private ShardMap firstMap(Manifest from) {
+    private ShardMap firstMap(Manifest from, Optional<Partition> partition) {
         int owners = parts.roster().ready().size();
         if (parts.spill().spilling()) {
             return ShardMap.even(new byte[0], owners);
+        }
+        if (partition.isPresent()) {
+            return ShardDealer.dealAnew(partition.orElseThrow().divideAmong(owners), owners);
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         Optional<Division> division =

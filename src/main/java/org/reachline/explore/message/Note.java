@@ -25,9 +25,6 @@ public sealed interface Note {
     /** A successor of this state does not fit the encoding. */
     record Outgrown(State source) implements Note {}
 
-    /** The search would end sooner if it started again with this encoding. */
-    record Reencoded(byte[] encoding) implements Note {}
-
     /**
      * All of a worker's part of a checkpoint is durable.
      *

@@ -53,7 +53,7 @@ final class Owner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         shards = Tables.open(session, seat, join);
-        needsRounds = session.space().needsRounds() && join.spill() == null;
+        needsRounds = session.space().needsRounds() && join.spill() == null && session.space().partition(join.encoding()).isEmpty();
         time = new Timekeeper(session.nanoTime());
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
@@ -208,7 +208,6 @@ final class Owner implements AutoCloseable {
     Status status(long networkBytes) {
         chargeTime();
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
-        shards.takeBetterEncoding().ifPresent(encoding -> notes.add(new Note.Reencoded(encoding)));
         if (shards instanceof BackwardShards backward) {
             backward.takeAnswers().forEach(answer -> notes.add(new Note.Answered(answer)));
         }

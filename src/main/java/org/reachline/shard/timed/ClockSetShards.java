@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
@@ -46,19 +45,12 @@ final class ClockSetShards implements MemoryShards {
     private static final double GARBAGE_TO_ASK = 1.5;
     private static final double GARBAGE_TO_GO_ALONE = 6;
 
-    /** A step of the walk for seeds takes about twice as long as this much work. Other owners wait for it, so it gets more time than the search. */
-    private static final int WORK_PER_STEP = 4;
-
-    /** Within regions, about this much work follows from a pending marking before its owner needs any other. */
-    private static final long WORK_PER_PENDING_IN_REGIONS = 1_000;
-
+    final SetGraph graph;
+    final MarkingStore store;
+    private final List<State> seeds;
     private final Portions portions;
-    private final int seedSpacing;
-    private final DepthWatch depth;
     private final MemoryAccount memory;
-    private final SetGraph graph;
     private final ClockSets diagrams;
-    private final MarkingStore store;
     private final Router router;
     private final StateSets sources;
     private final Moves moves;
@@ -72,20 +64,12 @@ final class ClockSetShards implements MemoryShards {
     private final ClockSets.Roots roots;
     private int atOnce = 1;
     private boolean inRounds;
-    private boolean ownsAll;
-    private @Nullable Seeds seeds;
-    private Optional<SetEncoding> betterEncoding = Optional.empty();
     private @Nullable StoreCursor uncounted;
     private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
-    ClockSetShards(
-            MarkingCodec codec,
-            int seedSpacing,
-            GrowthWatch growth,
-            MemoryAccount memory,
-            long seed,
-            Portions portions) {
+    ClockSetShards(MarkingCodec codec, List<State> seeds, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
+        this.seeds = seeds;
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
@@ -98,15 +82,6 @@ final class ClockSetShards implements MemoryShards {
         router = new Router(graph, store, portions.batchBytes(), memory);
         this.growth = growth;
         thin = new ThinSets(graph, store, router, memory, portions.work());
-        this.seedSpacing = seedSpacing;
-        depth = new DepthWatch(
-                graph,
-                store,
-                portions.work(),
-                () -> new ClockSetShards(codec, 0, growth, memory.newAccount(), seed, portions));
-        if (seedSpacing > 0) {
-            depth.stop();
-        }
         roots = keep -> {
             store.update(keep);
             router.update(keep);
@@ -118,7 +93,6 @@ final class ClockSetShards implements MemoryShards {
         inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
-        ownsAll = IntStream.range(0, ShardMap.SHARDS).allMatch(shard -> map.owners()[shard] == self);
     }
 
     @Override
@@ -126,7 +100,6 @@ final class ClockSetShards implements MemoryShards {
         router.confine(slices);
         // What is counted would be lost with these tables.
         counting.giveUp();
-        depth.stop();
     }
 
     @Override
@@ -137,19 +110,12 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public void addEntries() {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
-        seeds = seedSpacing > 0 ? new Seeds(graph, seedSpacing) : null;
+        seeds.forEach(this::add);
     }
 
-    /** Makes empty tables those of a search of their own, from one state. */
-    void beginTrial(State state) {
-        assign(ShardMap.even(new byte[0], 1), 0);
-        depth.stop();
+    /** The state is reachable, and fits the codec. */
+    void add(State state) {
         graph.give(state, router::route);
-    }
-
-    /** Returns how many states of a marking it has visited, or 0 while more are pending. */
-    long statesAt(int[] marking) {
-        return diagrams.size(store.visited(marking));
     }
 
     @Override
@@ -161,13 +127,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean expand() {
-        boolean any = store.frontier.hasNext() || seeds != null;
-        if (seeds != null && !seeds.advance(Math.ceilDiv(portions.work(), WORK_PER_STEP), router::route)) {
-            seeds = null;
-        }
-        if (ownsAll && depth.isDue()) {
-            betterEncoding = depth.look();
-        }
+        boolean any = store.frontier.hasNext();
         for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
             collectIfDue();
             work += thin.isDue() ? thin.search(this::visitSome) : visitSome();
@@ -180,13 +140,10 @@ final class ClockSetShards implements MemoryShards {
         return store.frontier.roundWork();
     }
 
-    /** Few steps leave a region, so its owner keeps the order by itself, and a round lasts until it is at rest. */
     @Override
     public void beginRound(boolean admit) {
         inRounds = true;
-        if (!graph.codec().hasRegions()) {
-            store.frontier.beginRound(admit);
-        }
+        store.frontier.beginRound(admit);
     }
 
     @Override
@@ -227,7 +184,6 @@ final class ClockSetShards implements MemoryShards {
         }
         store.frontier.recordWork(work, count, firstVisits.size());
         meter.record(shards, count, work);
-        depth.record(count, firstVisits.size(), work);
         return work;
     }
 
@@ -340,14 +296,12 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public long pendingMarkings() {
-        return store.frontier.size() + (seeds == null ? 0L : 1L);
+        return store.frontier.size();
     }
 
     @Override
     public long pendingWork() {
-        return graph.codec().hasRegions()
-                ? WORK_PER_PENDING_IN_REGIONS * store.frontier.size()
-                : store.frontier.usualRoundWork();
+        return store.frontier.usualRoundWork();
     }
 
     @Override
@@ -361,17 +315,8 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public Optional<byte[]> takeBetterEncoding() {
-        Optional<byte[]> taken = betterEncoding.map(SetEncoding::toBytes);
-        betterEncoding = Optional.empty();
-        return taken;
-    }
-
-    /** The work leaves a region for good, so where it has been tells nothing of where it will be. */
-    @Override
     public Sample takeSample(int size) {
-        Sample sample = meter.take();
-        return graph.codec().hasRegions() ? WorkMeter.even(sample.work()) : sample;
+        return meter.take();
     }
 
     @Override

@@ -11,7 +11,9 @@ import org.reachline.shard.Division;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
+import org.reachline.shard.Partition;
 import org.reachline.shard.Sample;
+import org.reachline.shard.Scout;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
 import org.reachline.symbolic.marking.MarkingCodec;
@@ -60,15 +62,30 @@ public final class ClockSetSpace implements StateSpace {
     public byte[] widen(byte[] encoding, State source) {
         Unboundedness.check(nets, List.of(source));
         SetEncoding old = SetEncoding.of(encoding);
-        return new SetEncoding(codecOf(old).nextGenerosity(), old.seedSpacing(), old.regions()).toBytes();
+        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding()).toBytes();
     }
 
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
         SetEncoding parts = SetEncoding.of(encoding);
-        return withAccount(
-                pool,
-                memory -> new ClockSetShards(codecOf(parts), parts.seedSpacing(), growth, memory, seed, portions));
+        return newTables(codecOf(parts), parts.seeds(), pool, seed);
+    }
+
+    private ClockSetShards newTables(MarkingCodec codec, List<State> seeds, MemoryPool pool, long seed) {
+        return withAccount(pool, memory -> new ClockSetShards(codec, seeds, growth, memory, seed, portions));
+    }
+
+    @Override
+    public Optional<Scout> scout(byte[] encoding, MemoryPool pool) {
+        MarkingCodec codec = codecOf(SetEncoding.of(encoding));
+        return codec.hasRegions()
+                ? Optional.empty()
+                : Optional.of(new DepthScout(codec, portions.work(), () -> newTables(codec, List.of(), pool, 0)));
+    }
+
+    @Override
+    public Optional<Partition> partition(byte[] encoding) {
+        return Optional.ofNullable(SetEncoding.of(encoding).seeding()).map(Seeding::partition);
     }
 
     @Override
@@ -93,7 +110,8 @@ public final class ClockSetSpace implements StateSpace {
         if (open == null || open.generosity() != encoding.generosity()) {
             open = new MarkingCodec(nets, encoding.generosity());
         }
-        return encoding.regions() == null ? open : open.with(encoding.regions());
+        Seeding seeding = encoding.seeding();
+        return seeding == null ? open : open.with(seeding.regions());
     }
 
     @Override

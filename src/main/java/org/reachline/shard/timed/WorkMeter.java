@@ -33,13 +33,6 @@ final class WorkMeter {
         return new Sample(total, out.toBytes());
     }
 
-    /** Returns a sample of about this much work, in which all shards have the same part. */
-    static Sample even(long total) {
-        WorkMeter meter = new WorkMeter();
-        Arrays.fill(meter.work, total / ShardMap.SHARDS);
-        return meter.take();
-    }
-
     /** Returns each shard's part of the work of some samples. */
     static double[] shares(List<Sample> samples) {
         double[] shares = new double[ShardMap.SHARDS];

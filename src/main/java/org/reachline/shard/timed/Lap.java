@@ -1,0 +1,90 @@
+package org.reachline.shard.timed;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.reachline.model.State;
+import org.reachline.semantics.Nets;
+import org.reachline.semantics.RandomWalk;
+
+/**
+ * A {@link RandomWalk} that goes on, a <i>leg</i> at a time, until it is back among markings that it has passed. It keeps
+ * some of its states, evenly spaced. One thread uses it at a time.
+ */
+final class Lap {
+    private static final int MOST_LEGS = 1 << 12;
+    private static final int MOST_OLD_LEGS_IN_A_ROW = 4;
+
+    /** About so many markings of each leg are remembered, chosen by their hashes. */
+    private static final int MARKS_PER_LEG = 256;
+
+    /** A second lap meets only a few of the very markings that the first has met. */
+    private static final int MOST_OLD_MARKS = 2;
+
+    private static final int MOST_STEPS_PER_MARKING = 16;
+    private static final int FIRST_SAMPLES_PER_LEG = 64;
+    private static final int MOST_SAMPLES = 1 << 13;
+    private static final int MOST_SAMPLED_PLACES = 1 << 19;
+
+    private final RandomWalk walk;
+    private final int legSteps;
+    private final LongOpenHashSet marks = new LongOpenHashSet();
+    private List<State> samples = new ArrayList<>();
+    private int stepsPerSample;
+    private int steps;
+    private int oldLegsInARow;
+
+    Lap(Nets nets, int legSteps) {
+        this.legSteps = legSteps;
+        walk = new RandomWalk(nets);
+        stepsPerSample = Math.ceilDiv(legSteps, FIRST_SAMPLES_PER_LEG);
+    }
+
+    boolean hasEnded() {
+        return oldLegsInARow == MOST_OLD_LEGS_IN_A_ROW || steps / legSteps == MOST_LEGS;
+    }
+
+    /** Walks one leg, and tells {@code moves} the source and target of each step. */
+    void advance(BiConsumer<State, State> moves) {
+        List<State> ofLeg = new ArrayList<>();
+        int stepsPerMark = Math.ceilDiv(legSteps, MARKS_PER_LEG);
+        int newMarkings = 0;
+        int oldMarks = 0;
+        for (int step = 0; step < legSteps; step++) {
+            State source = walk.state();
+            if (walk.step()) {
+                newMarkings++;
+                long hash = RandomWalk.hashOfMarking(walk.state());
+                oldMarks += (int) hash % stepsPerMark == 0 && !marks.add(hash) ? 1 : 0;
+            }
+            moves.accept(source, walk.state());
+            if (++steps % stepsPerSample == 0) {
+                ofLeg.add(walk.state());
+            }
+        }
+        boolean isNew = oldMarks <= MOST_OLD_MARKS && newMarkings >= legSteps / MOST_STEPS_PER_MARKING;
+        oldLegsInARow = isNew ? 0 : oldLegsInARow + 1;
+        if (isNew) {
+            samples.addAll(ofLeg);
+        }
+        if (samples.size() > Math.min(MOST_SAMPLES, MOST_SAMPLED_PLACES / walk.state().marking().length)) {
+            samples = new ArrayList<>(samples(2 * stepsPerSample));
+            stepsPerSample *= 2;
+        }
+    }
+
+    /** Returns about how many steps its new legs had. */
+    long length() {
+        return (long) samples.size() * stepsPerSample;
+    }
+
+    /** Returns states of its new legs that lie at least so many steps apart, and not much further if it has kept enough. */
+    List<State> samples(int stepsApart) {
+        int stride = Math.ceilDiv(stepsApart, stepsPerSample);
+        return IntStream.range(0, samples.size() / stride)
+                .mapToObj(index -> samples.get((index + 1) * stride - 1))
+                .toList();
+    }
+}

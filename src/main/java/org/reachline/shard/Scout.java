@@ -3,7 +3,7 @@ package org.reachline.shard;
 import java.util.Optional;
 
 /**
- * Looks far ahead of a narrow search, for an encoding that has a {@link Partition}. It works a slice at a time, and its
+ * Looks far ahead of a narrow search, for an encoding that has {@link Stretches}. It works a slice at a time, and its
  * course depends on the task alone. One thread uses it at a time.
  */
 public interface Scout extends AutoCloseable {

@@ -61,11 +61,11 @@ public interface StateSpace {
     }
 
     /** Returns how to divide the markings, if the encoding settles that. */
-    default Optional<Partition> partition(byte[] encoding) {
+    default Optional<Stretches> stretches(byte[] encoding) {
         return Optional.empty();
     }
 
-    /** Whether the order of expansion matters so much that owners without a {@link #partition} should keep in step. */
+    /** Whether the order of expansion matters so much that owners without {@link #stretches} should keep in step. */
     default boolean needsRounds() {
         return false;
     }

@@ -12,8 +12,8 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.shard.Division;
-import org.reachline.shard.Partition;
 import org.reachline.shard.ShardMap;
+import org.reachline.shard.Stretches;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +28,7 @@ final class Balancer {
     private static final int EXCESS_TO_SHRINK = 4;
 
     private static final double GROWTH_AT_ONCE = 1.5;
+    private static final double LEAST_GROWTH_OF_STRETCHES = 1.25;
     private static final double BALANCED_UTILISATION = 0.8;
     private static final double LEAST_GAIN = 1.15;
 
@@ -49,7 +50,7 @@ final class Balancer {
 
     private final Session session;
     private final long startNanos;
-    private final Optional<Partition> partition;
+    private final Optional<Stretches> stretches;
     private Order.Assign current;
     private long memoryBytes;
     private long wideNanos;
@@ -59,8 +60,8 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Partition> partition) {
-        this.partition = partition;
+    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Stretches> stretches) {
+        this.stretches = stretches;
         this.session = session;
         current = new Order.Assign(1, owners, map);
         peakPending = (double) pendingWork;
@@ -93,7 +94,7 @@ final class Balancer {
         if (peakPending < SpillPolicy.CHAIN_FRONTIER) {
             forMemory = Math.min(forMemory, current.owners().size());
         }
-        int forWork = partition.map(Partition::usefulOwners).orElseGet(() -> session.space().usefulOwners((long) peakPending));
+        int forWork = stretches.map(Stretches::usefulOwners).orElseGet(() -> session.space().usefulOwners((long) peakPending));
         return Math.max(forWork, forMemory);
     }
 
@@ -112,11 +113,15 @@ final class Balancer {
         if (!new HashSet<>(wanted).containsAll(owners)) {
             return true;
         }
+        if (stretches.isPresent()) {
+            // Each new stretch begins with work that is done twice, and an even deal does not change.
+            return !moreJoining && wanted.size() >= LEAST_GROWTH_OF_STRETCHES * owners.size() && paidForPause();
+        }
         if (wanted.size() > owners.size()) {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
         double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
-        return partition.isEmpty() && owners.size() > 1 && waited() && isLong(sinceSurveyNanos()) && utilisation < BALANCED_UTILISATION;
+        return owners.size() > 1 && waited() && isLong(sinceSurveyNanos()) && utilisation < BALANCED_UTILISATION;
     }
 
     /** Returns how many edges each owner should sample. */
@@ -134,15 +139,18 @@ final class Balancer {
         if (owners.size() == 1) {
             return Optional.of(new Order.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
         }
-        Division division = partition.map(known -> known.divideAmong(owners.size())).orElseGet(() -> session.space()
-                .divide(surveys.stream().map(Note.Surveyed::sample).toList(), owners.size(), map.function()));
+        Division division = session.space()
+                .divide(surveys.stream().map(Note.Surveyed::sample).toList(), owners.size(), map.function());
         boolean sameShards = Arrays.equals(division.function(), map.function());
         int[] newIndexes = current.owners().stream().mapToInt(owners::indexOf).toArray();
         short[] present = new short[ShardMap.SHARDS];
         for (int shard = 0; shard < present.length; shard++) {
             present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
         }
-        double[] speeds = speeds(owners, partition.isEmpty() ? surveys : List.of());
+        if (stretches.isPresent()) {
+            return Optional.of(new Order.Assign(current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present)));
+        }
+        double[] speeds = speeds(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);
         boolean aboutAsGood = sameShards
                 && owners.equals(current.owners())

@@ -20,7 +20,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
-import org.reachline.shard.Partition;
+import org.reachline.shard.Stretches;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
@@ -96,7 +96,7 @@ public final class Coordinator extends Actor {
         checkpoints = new Checkpoints(session, this, log, roster);
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new Recovery(session, this, checkpoints, handle::members);
-        scouting = new Scouting(session, ledger, handle, better -> restart = () -> startFrom(Manifest.empty(better)));
+        scouting = new Scouting(session, ledger, handle);
         startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
@@ -115,7 +115,7 @@ public final class Coordinator extends Actor {
         roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
         scouting.allow(!spill.spilling());
-        Optional<Integer> planned = session.space().partition(manifest.encoding()).map(Partition::usefulOwners);
+        Optional<Integer> planned = session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners);
         int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
@@ -190,9 +190,10 @@ public final class Coordinator extends Actor {
         if (afterCount != null && afterCount.advance()) {
             return 0;
         }
-        if (searching && scouting.advance()) {
+        if (scouting.advance()) {
             return 0;
         }
+        scouting.betterEncoding().ifPresent(better -> restartWith(() -> startFrom(Manifest.empty(better))));
         boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
     }

@@ -28,6 +28,7 @@ final class Ledger {
     private Status latest = Status.NONE;
     private TimeAccount time = TimeAccount.NONE;
     private long leastStates;
+    private int scoutedCores;
     private long sentBytes;
     private long receivedBytes;
     private long busyNanos;
@@ -122,8 +123,13 @@ final class Ledger {
         leastStates = Math.max(leastStates, latest.totalStates());
     }
 
+    /** The search could use so many cores if it started again. */
+    void expectCores(int cores) {
+        scoutedCores = cores;
+    }
+
     Progress progress(Progress.Phase phase, int usefulCores) {
-        return progress(phase, usefulCores, busyNanos, latest.memoryBytes());
+        return progress(phase, Math.max(usefulCores, scoutedCores), busyNanos, latest.memoryBytes());
     }
 
     /** Returns the progress of workers that have counted for some time since they last answered. */

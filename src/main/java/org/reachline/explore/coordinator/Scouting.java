@@ -1,7 +1,8 @@
 package org.reachline.explore.coordinator;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.Optional;
+import org.reachline.explore.Assignment;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Session;
 import org.reachline.shard.Scout;
@@ -21,16 +22,14 @@ final class Scouting {
     private final Session session;
     private final Ledger ledger;
     private final Handle handle;
-    private final Consumer<byte[]> found;
     private boolean allowed;
     private @Nullable Scout scout;
+    private Optional<byte[]> better = Optional.empty();
 
-    /** {@code found} gets the encoding with which the search should start again. */
-    Scouting(Session session, Ledger ledger, Handle handle, Consumer<byte[]> found) {
+    Scouting(Session session, Ledger ledger, Handle handle) {
         this.session = session;
         this.ledger = ledger;
         this.handle = handle;
-        this.found = found;
     }
 
     /** The search starts. */
@@ -54,14 +53,23 @@ final class Scouting {
         if (scout == null) {
             stop();
         } else if (!scout.advance()) {
-            scout.encoding().ifPresent(found);
+            Optional<byte[]> encoding = scout.encoding();
             stop();
+            better = encoding;
+            better.flatMap(session.space()::stretches).ifPresent(found -> ledger.expectCores(found.usefulOwners()));
         }
         return true;
     }
 
+    /** Returns the encoding to start again with, once the search has the cores to gain by it. */
+    Optional<byte[]> betterEncoding() {
+        return better.filter(_ -> handle.members().stream().mapToInt(Assignment.Member::threads).sum() > 1);
+    }
+
     void stop() {
         allowed = false;
+        better = Optional.empty();
+        ledger.expectCores(0);
         if (scout != null) {
             scout.close();
             scout = null;

@@ -18,7 +18,7 @@ import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Division;
-import org.reachline.shard.Partition;
+import org.reachline.shard.Stretches;
 import org.reachline.shard.ShardMap;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
@@ -85,21 +85,21 @@ final class SearchController {
         this.session = session;
         this.options = options;
         this.parts = parts;
-        Optional<Partition> partition = session.space().partition(from.encoding());
-        balancer = new Balancer(session, parts.roster().ready(), firstMap(from, partition), from.pendingWork(), partition);
+        Optional<Stretches> stretches = session.space().stretches(from.encoding());
+        balancer = new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
     }
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
-    private ShardMap firstMap(Manifest from, Optional<Partition> partition) {
+    private ShardMap firstMap(Manifest from, Optional<Stretches> stretches) {
         int owners = parts.roster().ready().size();
         if (parts.spill().spilling()) {
             return ShardMap.even(new byte[0], owners);
         }
-        if (partition.isPresent()) {
-            return ShardDealer.dealAnew(partition.orElseThrow().divideAmong(owners), owners);
+        if (stretches.isPresent()) {
+            return stretches.orElseThrow().deal(owners);
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         Optional<Division> division =

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
@@ -64,6 +65,7 @@ final class ClockSetShards implements MemoryShards {
     private final ClockSets.Roots roots;
     private int atOnce = 1;
     private boolean inRounds;
+    private List<State> unsown = List.of();
     private @Nullable StoreCursor uncounted;
     private @Nullable MarkingLister lister;
 
@@ -93,6 +95,14 @@ final class ClockSetShards implements MemoryShards {
         inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
+        int[] owners = seeds.stream()
+                .mapToInt(seed -> map.owners()[store.shardOf(graph.codec().pack(seed))])
+                .toArray();
+        // Each further seed within a stretch would only have the states after it searched once more.
+        unsown = IntStream.range(1, owners.length)
+                .filter(index -> owners[index] == self && owners[index - 1] != self)
+                .mapToObj(seeds::get)
+                .toList();
     }
 
     @Override
@@ -110,7 +120,6 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public void addEntries() {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
-        seeds.forEach(this::add);
     }
 
     /** The state is reachable, and fits the codec. */
@@ -127,6 +136,9 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean expand() {
+        // By now all the markings that were moved or restored have arrived.
+        unsown.forEach(this::add);
+        unsown = List.of();
         boolean any = store.frontier.hasNext();
         for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
             collectIfDue();

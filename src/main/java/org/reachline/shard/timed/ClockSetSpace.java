@@ -11,7 +11,7 @@ import org.reachline.shard.Division;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
-import org.reachline.shard.Partition;
+import org.reachline.shard.Stretches;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Scout;
 import org.reachline.shard.SpillFiles;
@@ -84,8 +84,8 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public Optional<Partition> partition(byte[] encoding) {
-        return Optional.ofNullable(SetEncoding.of(encoding).seeding()).map(Seeding::partition);
+    public Optional<Stretches> stretches(byte[] encoding) {
+        return Optional.ofNullable(SetEncoding.of(encoding).seeding()).map(seeding -> new Stretches(ShardFunction.GROUPS, seeding.usefulOwners()));
     }
 
     @Override

@@ -1,8 +1,14 @@
 package org.reachline.shard.timed;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +42,11 @@ final class DepthScout implements Scout {
 
     private static final int FEWEST_OWNERS = 3;
 
-    /** The stretch in which a seed's sets fill is searched twice. Seeds lie so many such stretches apart. */
-    private static final int SPACING_PER_FILL = 16;
+    /** The steps in which a seed's sets fill are searched twice. A stretch is at least so many times as long. */
+    private static final int STRETCH_PER_FILL = 4;
 
-    private static final int MOST_SEEDS_PER_LEG = 4;
-    private static final int MOST_SEEDS = 2048;
-    private static final int MOST_MOVES_IN_A_REGION = 1 << 12;
+    private static final int REGIONS_PER_OWNER = 2;
+    private static final int MOST_MOVES_IN_A_REGION = 1 << 14;
     private static final int FEWEST_MOVES_IN_A_REGION = 1 << 7;
 
     /** Smaller regions would lose more by their borders than still more owners gain. */
@@ -103,53 +108,52 @@ final class DepthScout implements Scout {
 
     /** Takes the largest regions that keep enough owners busy. */
     private Optional<Seeding> plan(SeedTrial done) {
-        long ownersForWork = lap.length() * done.workPerStep() / portion / PORTIONS_PER_OWNER;
-        if (ownersForWork < FEWEST_OWNERS) {
+        long forWork = Math.min(
+                lap.length() * done.workPerStep() / portion / PORTIONS_PER_OWNER,
+                lap.length() / (STRETCH_PER_FILL * done.stepsToFill() + 1));
+        if (forWork < FEWEST_OWNERS) {
             return Optional.empty();
         }
         done.sampleMoves(finder::addOther);
-        List<int[]> markings = packSamples();
-        int spacing = Math.max(
-                Math.max(Math.ceilDiv(legSteps, MOST_SEEDS_PER_LEG), (int) (lap.length() / MOST_SEEDS)),
-                SPACING_PER_FILL * done.stepsToFill());
-        List<State> seeds = lap.samples(spacing);
-        for (int moves = MOST_MOVES_IN_A_REGION; ; moves /= 2) {
+        List<State> samples = lap.samples();
+        widenFor(samples);
+        for (int moves = MOST_MOVES_IN_A_REGION; moves >= FEWEST_MOVES_IN_A_REGION; moves /= 2) {
             Regions regions = finder.find(moves);
-            int[] weights = weigh(codec.with(regions), markings);
-            int forRegions = markings.size() / Arrays.stream(weights).max().orElseThrow();
-            if (forRegions >= Math.min(ownersForWork, AMPLE_OWNERS) || moves == FEWEST_MOVES_IN_A_REGION) {
-                int owners = (int) Math.min(ownersForWork, Math.min(forRegions, seeds.size()));
+            MarkingCodec divided = codec.with(regions);
+            Map<Integer, List<State>> byRegion = samples.stream()
+                    .collect(groupingBy(state -> divided.clockHash(codec.pack(state), 0), LinkedHashMap::new, toList()));
+            int heaviest = byRegion.values().stream().mapToInt(List::size).max().orElseThrow();
+            int owners = (int) Math.min(forWork, samples.size() / heaviest / REGIONS_PER_OWNER);
+            if (owners >= (moves == FEWEST_MOVES_IN_A_REGION ? FEWEST_OWNERS : Math.min(forWork, AMPLE_OWNERS))) {
                 LoggerFactory.getLogger(DepthScout.class)
-                        .debug(
-                                "{} steps of {} work, full after {}: {} seeds, regions of {} moves, {} owners",
-                                lap.length(),
-                                done.workPerStep(),
-                                done.stepsToFill(),
-                                seeds.size(),
-                                moves,
-                                owners);
-                return owners < FEWEST_OWNERS
-                        ? Optional.empty()
-                        : Optional.of(new Seeding(seeds, regions, weights, owners));
+                        .debug("a lap of {} steps has {} regions, for {} owners", lap.length(), byRegion.size(), owners);
+                return Optional.of(lineUp(regions, byRegion, samples.size(), owners));
             }
+        }
+        return Optional.empty();
+    }
+
+    private void widenFor(List<State> states) {
+        while (!states.stream().allMatch(codec::fits)) {
+            codec = new MarkingCodec(codec.nets(), codec.nextGenerosity());
         }
     }
 
-    /** Widens the codec until all samples fit. */
-    private List<int[]> packSamples() {
-        while (true) {
-            try {
-                return lap.samples(1).stream().map(codec::pack).toList();
-            } catch (OutgrownException tooNarrow) {
-                codec = new MarkingCodec(codec.nets(), codec.nextGenerosity());
-            }
+    /** Fills the groups of shards evenly with the regions, in the order in which the lap entered them. */
+    private static Seeding lineUp(Regions regions, Map<Integer, List<State>> byRegion, int samples, int owners) {
+        IntArrayList names = new IntArrayList();
+        Map<Integer, State> seedOfGroup = new LinkedHashMap<>();
+        int passed = 0;
+        for (List<State> ofRegion : byRegion.values()) {
+            int group = passed * ShardFunction.GROUPS / samples;
+            names.add(ShardFunction.clocksOfGroup(group));
+            seedOfGroup.putIfAbsent(group, ofRegion.getFirst());
+            passed += ofRegion.size();
         }
-    }
-
-    private static int[] weigh(MarkingCodec divided, List<int[]> markings) {
-        int[] byGroup = new int[ShardFunction.GROUPS];
-        markings.forEach(marking -> byGroup[ShardFunction.groupOfClocks(divided.clockHash(marking, 0))]++);
-        return byGroup;
+        return new Seeding(
+                List.copyOf(seedOfGroup.values()),
+                regions.named(Ints.toArray(byRegion.keySet()), names.toIntArray()),
+                owners);
     }
 
     @Override

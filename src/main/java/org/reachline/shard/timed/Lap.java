@@ -70,7 +70,7 @@ final class Lap {
             samples.addAll(ofLeg);
         }
         if (samples.size() > Math.min(MOST_SAMPLES, MOST_SAMPLED_PLACES / walk.state().marking().length)) {
-            samples = new ArrayList<>(samples(2 * stepsPerSample));
+            samples = new ArrayList<>(IntStream.range(0, samples.size() / 2).mapToObj(index -> samples.get(2 * index + 1)).toList());
             stepsPerSample *= 2;
         }
     }
@@ -80,11 +80,8 @@ final class Lap {
         return (long) samples.size() * stepsPerSample;
     }
 
-    /** Returns states of its new legs that lie at least so many steps apart, and not much further if it has kept enough. */
-    List<State> samples(int stepsApart) {
-        int stride = Math.ceilDiv(stepsApart, stepsPerSample);
-        return IntStream.range(0, samples.size() / stride)
-                .mapToObj(index -> samples.get((index + 1) * stride - 1))
-                .toList();
+    /** Returns states of its new legs, in their order. */
+    List<State> samples() {
+        return List.copyOf(samples);
     }
 }

@@ -176,7 +176,7 @@ final class MarkingStore implements ClockSets.Roots {
         count(marking, 0, shardOf(marking), sets.diagrams().size(ClockSets.newOf(added)));
     }
 
-    private int shardOf(int[] marking) {
+    int shardOf(int[] marking) {
         return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.hash(marking, 0));
     }
 

@@ -23,6 +23,11 @@ final class ShardFunction {
         return HashCommon.mix(clockHash) & GROUPS - 1;
     }
 
+    /** Returns a hash whose {@link #groupOfClocks} is this group. */
+    static int clocksOfGroup(int group) {
+        return HashCommon.invMix(group);
+    }
+
     static int shardIn(int group, long hash) {
         return group * SHARDS_PER_GROUP + ((int) (hash >>> 24) & SHARDS_PER_GROUP - 1);
     }

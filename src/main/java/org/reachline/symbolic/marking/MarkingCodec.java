@@ -126,12 +126,19 @@ public final class MarkingCodec {
         return markings[at] & configurationMask;
     }
 
-    /** @throws OutgrownException if the state's marking does not fit */
-    public int[] pack(State state) {
+    public boolean fits(State state) {
         for (Field counter : fields[state.configuration()].counters()) {
             if (state.marking()[counter.places[0]] > counter.mask) {
-                throw new OutgrownException(state);
+                return false;
             }
+        }
+        return true;
+    }
+
+    /** @throws OutgrownException if the state's marking does not fit */
+    public int[] pack(State state) {
+        if (!fits(state)) {
+            throw new OutgrownException(state);
         }
         return pack(state.configuration(), state.marking());
     }

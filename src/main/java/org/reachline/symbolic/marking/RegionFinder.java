@@ -64,7 +64,7 @@ public final class RegionFinder {
                 .mapToInt(change ->
                         Math.min(Integer.SIZE - 1, Fields.bitsFor(change * movesPerChange / Math.max(1, moves))))
                 .toArray();
-        return new Regions(solve(rows), shifts);
+        return new Regions(solve(rows), shifts, new int[0], new int[0]);
     }
 
     /**

@@ -1,6 +1,8 @@
 package org.reachline.symbolic.marking;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
@@ -11,12 +13,18 @@ import java.util.Arrays;
  * @param weights by {@link PlaceOrder#classOf class of places}. They are fractions of 2^64, so the sum is taken modulo 1. Its
  *     low bits hold only errors of rounding.
  * @param shifts by class, how many low bits of the tokens are left out of the second term
+ * @param sums some of those sums, whose regions have {@code names} in their place. Several may share one.
  */
-public record Regions(long[] weights, int[] shifts) {
+public record Regions(long[] weights, int[] shifts, int[] sums, int[] names) {
     private static final int ROUNDED_BITS = 40;
+
+    public Regions named(int[] newSums, int[] newNames) {
+        return new Regions(weights, shifts, newSums, newNames);
+    }
 
     /** Computes the regions of one configuration's packed markings. Immutable. */
     final class Sum {
+        private final Int2IntOpenHashMap nameOfSum = new Int2IntOpenHashMap(sums, names, Hash.VERY_FAST_LOAD_FACTOR);
         private final Term[] counters;
         private final Field[] listed;
         private final long[][] termsOfListed;
@@ -61,7 +69,8 @@ public record Regions(long[] weights, int[] shifts) {
             for (int index = 0; index < listed.length; index++) {
                 sum += termsOfListed[index][listed[index].valueIn(markings, at)];
             }
-            return (int) (sum >>> ROUNDED_BITS);
+            int rounded = (int) (sum >>> ROUNDED_BITS);
+            return nameOfSum.getOrDefault(rounded, rounded);
         }
     }
 }

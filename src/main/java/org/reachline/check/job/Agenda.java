@@ -17,10 +17,12 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
@@ -37,6 +39,7 @@ final class Agenda {
     private static final int MAX_TASKS_UNDER_WAY = 1024;
 
     private final Model model;
+    private final PartClaims claims;
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
@@ -70,11 +73,12 @@ final class Agenda {
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
-    Agenda(BuiltInProperties properties, TraceBudget traces) {
+    Agenda(BuiltInProperties properties, List<Claim> claims, TraceBudget traces) {
         this.traces = traces;
         this.properties = properties;
         model = properties.watchedModel();
-        groups = new KeepGroups(model);
+        this.claims = new PartClaims(model, claims);
+        groups = new KeepGroups(model, this.claims.needWholeGraph());
         interpreter = new Interpreter(model);
         standstills = new StandstillSearch(model, interpreter);
         confirmations = new Confirmations(model, groups, interpreter, traces);
@@ -83,7 +87,13 @@ final class Agenda {
     }
 
     ModelPart cut(Set<Integer> entries) {
-        return ModelPart.cut(model, groups, entries, properties.seeksStandstill() ? this::isDeadEnd : null);
+        return ModelPart.cut(
+                model,
+                groups,
+                entries,
+                properties.seeksStandstill() ? this::isDeadEnd : null,
+                properties::seeksTimeLock,
+                claims);
     }
 
     /** If that cannot be told, either answer serves as long as the entry is never entered. */
@@ -102,6 +112,11 @@ final class Agenda {
         Routes routes =
                 confirmations.routesTo(findings.stream().map(Witness::entry).toList());
         return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings);
+    }
+
+    /** Returns a verdict for each claim, given the {@link #cover}. */
+    List<Verdict> verdicts(List<PartAnswer> cover) {
+        return claims.join(cover, confirmations::routesTo);
     }
 
     /** Notes that a part's answer is not stored, and so will take a while. */

@@ -24,6 +24,7 @@ import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /**
@@ -33,8 +34,17 @@ import org.reachline.task.Witness;
  * @param switches the model's index of each switch of the task
  */
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
-    /** {@code deadEnds} is null unless standstills are sought. It accepts the exits' targets that can never move. */
-    static ModelPart cut(Model model, KeepGroups groups, Set<Integer> entries, @Nullable IntPredicate deadEnds) {
+    /**
+     * @param deadEnds is null unless standstills are sought. It accepts the exits' targets that can never move.
+     * @param seeksTimeLock accepts the configurations in which a time lock is a finding
+     */
+    static ModelPart cut(
+            Model model,
+            KeepGroups groups,
+            Set<Integer> entries,
+            @Nullable IntPredicate deadEnds,
+            IntPredicate seeksTimeLock,
+            PartClaims claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
         List<Integer> switches = groups.switchesFrom(configurations);
         Map<Integer, Integer> positions = new HashMap<>();
@@ -50,7 +60,12 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         }
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
-        Task task = new Task(cut, entries.stream().map(positions::get).toList(), deadEnds != null);
+        Task task = new Task(
+                cut,
+                entries.stream().map(positions::get).toList(),
+                deadEnds != null,
+                configurations.stream().anyMatch(seeksTimeLock::test),
+                claims.of(configurations));
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
     }
 
@@ -63,13 +78,18 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             shares.put(configurations.get(index), outcome.shares().get(index));
             reuse.put(configurations.get(index), reuse(answer, index));
         }
+        List<Verdict> verdicts = outcome.verdicts().stream()
+                .map(verdict ->
+                        verdict.mapMoves(moves -> moves.stream().map(this::lift).toList()))
+                .toList();
         return new PartAnswer(
-                this, shares, reuse, lift(outcome.witnesses().stream(), traces), outcome.knowsTimeLocks());
+                this, shares, reuse, lift(outcome.witnesses().stream(), traces), verdicts, outcome.knowsTimeLocks());
     }
 
     /** Turns what was found in the canonical task, which has no answer, into the model's terms. */
     PartAnswer lift(List<Witness> found, TraceBudget traces) {
-        return new PartAnswer(this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces), false);
+        return new PartAnswer(
+                this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces), List.of(), false);
     }
 
     private Reuse reuse(Answer answer, int configuration) {

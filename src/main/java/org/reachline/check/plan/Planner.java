@@ -1,12 +1,12 @@
 package org.reachline.check.plan;
 
-import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -24,16 +24,20 @@ import org.reachline.compose.KeptStates;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.model.Claim;
 import org.reachline.shard.Sighting;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.CheckOptions.Method;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
+import org.reachline.warning.TimeLockProof;
 
 /**
  * Answers tasks in this process: from a stored result, else from a kept graph, else by whichever of composition and
@@ -84,7 +88,11 @@ public final class Planner implements AutoCloseable {
 
     /** Returns the stored answer, if there is one and the options allow it. May block. */
     public Optional<Answer> stored(byte[] task, CheckOptions options) {
-        return mayShareResults(options) ? results.outcome(task).map(Answer::reusing) : Optional.empty();
+        return mayShareResults(options)
+                ? results.outcome(task)
+                        .filter(_ -> !options.keepGraph() || graphs.isKept(CanonicalTask.decode(task)))
+                        .map(Answer::reusing)
+                : Optional.empty();
     }
 
     /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
@@ -134,23 +142,28 @@ public final class Planner implements AutoCloseable {
      * does not wait for the look-up.
      */
     private Answer answerUnlessStored(byte[] task, CheckOptions options, PlannedRun run) {
+        Task decoded = CanonicalTask.decode(task);
         if (!options.reuse()) {
-            return judged(CanonicalTask.decode(task), run.awaitExploration());
+            return judged(decoded, run.awaitExploration());
+        }
+        // A query is seldom the last.
+        boolean keepGraph = options.keepGraph() || decoded.claims().stream().anyMatch(Claim.Count.class::isInstance);
+        if (keepGraph) {
+            run.wantGraph();
         }
         CompletableFuture<Optional<Answer>> stored =
                 CompletableFuture.supplyAsync(() -> stored(task, options), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
-            Answer answer = answer(task, options, run);
-            return stored.join().orElseGet(() -> keep(task, answer, run));
+            Answer answer = answer(decoded, options, run);
+            return stored.join().orElseGet(() -> keep(task, answer, keepGraph, run));
         } catch (RuntimeException failure) {
             run.stopExploring();
             return stored.join().orElseThrow(() -> failure);
         }
     }
 
-    private Answer answer(byte[] bytes, CheckOptions options, PlannedRun run) {
-        Task task = CanonicalTask.decode(bytes);
+    private Answer answer(Task task, CheckOptions options, PlannedRun run) {
         CompletableFuture<Map<String, Long>> lookUp =
                 CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
         Answer answer = switch (options.method()) {
@@ -184,17 +197,26 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer keep(byte[] task, Answer answer, PlannedRun run) {
+    private Answer keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
+        if (!outcome.knowsTimeLocks()
+                && !TimeLockProof.suspects(CanonicalTask.decode(task), outcome.shares())
+                        .isEmpty()) {
+            // Memory was short, and a later check may have more.
+            return answer;
+        }
         boolean computed = answer.source() != Source.STORED;
         long cpuMillis =
                 outcome.work().savedMillis() + (computed ? run.progress().cpuMillis() : 0);
         if (outcome.definitive()) {
             results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
         }
-        if (outcome.complete() && computed && cpuMillis >= leastKeptMillis) {
-            graphs.keep(task, answer, cpuMillis, run.markings());
-            run.composedGraph().ifPresent(graph -> stages.keep(CanonicalTask.decode(task), graph));
+        if (outcome.complete() && computed && (keepGraph || cpuMillis >= leastKeptMillis)) {
+            Executor writer = keepGraph ? Runnable::run : results::inBackground;
+            Supplier<List<MarkingDiagram>> markings = run.markings();
+            writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
+            run.composedGraph()
+                    .ifPresent(graph -> writer.execute(() -> stages.keep(CanonicalTask.decode(task), graph)));
         }
         return answer;
     }
@@ -203,6 +225,7 @@ public final class Planner implements AutoCloseable {
         TaskProfile profile = TaskProfile.of(task);
         CompletableFuture<Optional<Forecast>> forecast =
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
+        Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
         Optional<Answer> queried = graphs.answer(task, run);
         if (queried.isPresent()) {
             Answer known = queried.orElseThrow();
@@ -210,7 +233,7 @@ public final class Planner implements AutoCloseable {
                     ? known
                     : composeForPaths(task, run).orElse(known);
         }
-        return race(task, profile, forecast.join(), options, run);
+        return race(task, profile, forecast.join(), knownStates, options, run);
     }
 
     /** A search would seek the paths in the same way and memory that have failed, but composition may need far less. */
@@ -225,10 +248,14 @@ public final class Planner implements AutoCloseable {
     }
 
     private Answer race(
-            Task task, TaskProfile profile, Optional<Forecast> forecast, CheckOptions options, PlannedRun run) {
+            Task task,
+            TaskProfile profile,
+            Optional<Forecast> forecast,
+            Supplier<Map<Integer, KeptStates.Known>> known,
+            CheckOptions options,
+            PlannedRun run) {
         MethodRace race =
                 new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
-        Supplier<Map<Integer, KeptStates.Known>> known = Suppliers.memoize(() -> stages.known(task));
         Answer answer = race.decide(budget -> compose(task, known.get(), run, budget));
         run.stopExploring();
         if (answer.outcome().complete() && answer.restored().isEmpty()) {
@@ -239,7 +266,10 @@ public final class Planner implements AutoCloseable {
 
     private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
         Composition composition = composer.compose(task, budget, known);
-        composition.outcome().witnesses().forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
+        // The job confirms a time lock itself, and keeps the verdict if that is too hard for the interpreter.
+        composition.outcome().witnesses().stream()
+                .filter(witness -> witness.goal().kind() != Goal.Kind.TIME_LOCK)
+                .forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
         run.composed(composition.graph());
         Set<Integer> restored = composition.graph().restored();
         Work work = composition.outcome().work().plus(new Work(0, 0, 0, restored.size(), 0, 0));

@@ -202,7 +202,9 @@ final class SearchController {
         if (spread || !young || available.isEmpty()) {
             roster.enlist(
                     parts.handle().members(),
-                    spread ? Integer.MAX_VALUE : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
+                    spread || balancer.needsAllMembers()
+                            ? Integer.MAX_VALUE
+                            : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
                     () -> {});
         }
         if (parts.spill().spilling()) {
@@ -356,8 +358,9 @@ final class SearchController {
             parts.waves()
                     .send(
                             owners,
-                            ListingLimits.of(
-                                    session.space().task(), parts.ledger().busyNanos(), owners.size()),
+                            parts.handle().wantsMarkings()
+                                    ? ListingLimits.ifPossible(owners.size())
+                                    : ListingLimits.ifCheap(parts.ledger().busyNanos(), owners.size()),
                             _ -> count());
         } else {
             count();

@@ -2,6 +2,7 @@ package org.reachline.shard.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -12,13 +13,15 @@ import org.reachline.semantics.Nets;
 import org.reachline.shard.Portions;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
+import org.reachline.shard.Scout;
+import org.reachline.shard.Stretches;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 
 /** Lines whose counters make a long cycle, searched from seeds and in regions, against the search without those. */
 public class DeepSearchTest {
-    private static final Portions PORTIONS = new Portions(1 << 12, 1 << 12);
+    private static final Portions PORTIONS = new Portions(1 << 10, 1 << 12);
     private static final byte[] PLAIN = {};
 
     /** Labels come in rolls of 101, and bottles leave in pallets of 300. */
@@ -46,22 +49,16 @@ public class DeepSearchTest {
                 "place stopped anytime transition stop : filling -> stopped transition go : stopped[2, 2] -> filling",
                 "place jammed transition jam : closing[24, 24] + mounted + filling + full -> jammed"
             })
-    void seedsAndRegionsChangeNoCountOnOneOwnerOrOnSeveral(String more) {
+    void stretchesChangeNoCountAndShareTheWork(String more) {
         ClockSetSpace space = new ClockSetSpace(line(more), PORTIONS);
-        Search plain = new Search(space, PLAIN, 1);
-        byte[] better = plain.better.orElseThrow();
-        assertThat(SetEncoding.of(better).regions()).isNotNull();
-        assertThat(SetEncoding.of(better).toBytes()).isEqualTo(better);
-
-        Search alone = new Search(space, better, 1);
-        assertThat(alone.counts).isEqualTo(plain.counts);
-        assertThat(alone.better).isEmpty();
-        assertThat(alone.mostPending).isGreaterThan(4 * plain.mostPending);
+        List<Long> plain = new Search(space, PLAIN, 1).counts;
+        byte[] better = scout(space).orElseThrow();
+        assertThat(new Search(space, better, 1).counts).isEqualTo(plain);
 
         Search spread = new Search(space, better, 4);
-        assertThat(spread.counts).isEqualTo(plain.counts);
-        assertThat(spread.rounds).isLessThan(20);
-        assertThat(spread.leastStates).isGreaterThan(plain.counts.getFirst() / 10);
+        assertThat(spread.counts).isEqualTo(plain);
+        assertThat(spread.leastStatesUnaided).isGreaterThan(plain.getFirst() / 8);
+        assertThat(space.scout(better, newPool())).isEmpty();
     }
 
     @Test
@@ -73,73 +70,82 @@ public class DeepSearchTest {
                   transition three : c[2, 4] -> d transition four : d[1, 1] -> c
                 }
                 configuration Plant { instance counter : Counter }"""));
-        assertThat(new Search(new ClockSetSpace(task, PORTIONS), PLAIN, 1).better)
-                .isEmpty();
+        assertThat(scout(new ClockSetSpace(task, PORTIONS))).isEmpty();
     }
 
     /** A seed would know one phase of the long timer, and gain another with each few parts. */
     @Test
     void setsThatFillSlowlyGetNoSeeds() {
-        ClockSetSpace space =
-                new ClockSetSpace(line("place age = 1 transition service : age[100000, 100000] -> age"), PORTIONS);
-        try (Shards shards = newOwner(space, PLAIN, 1, 0)) {
-            shards.addEntries();
-            for (int portion = 0; portion < 300 && shards.expand(); portion++) {
-                assertThat(shards.takeBetterEncoding()).isEmpty();
-            }
-        }
+        Task task = line("place age = 1 transition service : age[100000, 100000] -> age");
+        assertThat(scout(new ClockSetSpace(task, PORTIONS))).isEmpty();
     }
 
     @Test
-    void widerCountersKeepTheSeedsAndRegions() {
+    void widerCountersKeepTheStretches() {
         ClockSetSpace space = new ClockSetSpace(line(""), PORTIONS);
-        Search plain = new Search(space, PLAIN, 1);
-        byte[] better = plain.better.orElseThrow();
+        byte[] better = scout(space).orElseThrow();
         byte[] wider = space.widen(better, new Nets(space.task()).declared(0));
         assertThat(SetEncoding.of(wider).generosity()).isEqualTo(1);
-        assertThat(wider).endsWith(better);
-        assertThat(new Search(space, wider, 2).counts).isEqualTo(plain.counts);
+        assertThat(space.stretches(wider)).isEqualTo(space.stretches(better));
+        assertThat(new Search(space, wider, 2).counts).isEqualTo(new Search(space, PLAIN, 1).counts);
     }
 
-    private static Shards newOwner(ClockSetSpace space, byte[] encoding, int owners, int self) {
-        Shards shards = space.newShards(encoding, new MemoryPool(256 << 20), self);
-        short[] ownerOfShard = new short[ShardMap.SHARDS];
-        for (int shard = 0; shard < ownerOfShard.length; shard++) {
-            ownerOfShard[shard] = (short) (ShardFunction.groupOf(shard) % owners);
+    @Test
+    void aGroupThatGrowsLeavesEachOwnerTheBeginningOfItsStretch() {
+        Stretches stretches = new Stretches(8, 4);
+        ShardMap two = stretches.deal(2);
+        ShardMap four = stretches.deal(4, two.owners());
+        assertThat(IntStream.range(0, 8).map(group -> four.owners()[group * ShardMap.SHARDS / 8]))
+                .containsExactly(0, 0, 2, 2, 1, 1, 3, 3);
+    }
+
+    private static MemoryPool newPool() {
+        return new MemoryPool(256 << 20);
+    }
+
+    private static Optional<byte[]> scout(ClockSetSpace space) {
+        MemoryPool pool = newPool();
+        Scout scout = space.scout(PLAIN, pool).orElseThrow();
+        try (scout) {
+            while (scout.advance()) {
+                // Each call does a part.
+            }
         }
-        shards.assign(new ShardMap(PLAIN, ownerOfShard), self);
-        return shards;
+        assertThat(pool.usedBytes()).isZero();
+        return scout.encoding();
     }
 
-    /** A whole search, in rounds if it has several owners. It does not follow the advice to start again. */
+    /** A whole search, whose owners exchange their batches whenever all are at rest. */
     private static final class Search {
         final List<Long> counts;
-        final Optional<byte[]> better;
-        final long leastStates;
-        long mostPending;
-        int rounds;
+
+        /** The fewest states that an owner finds before it gets any batch. */
+        final long leastStatesUnaided;
 
         Search(ClockSetSpace space, byte[] encoding, int ownerCount) {
-            List<Shards> owners = IntStream.range(0, ownerCount)
-                    .mapToObj(self -> newOwner(space, encoding, ownerCount, self))
-                    .toList();
+            ShardMap map = new Stretches(ShardFunction.GROUPS, ownerCount).deal(ownerCount);
+            List<Shards> owners = new ArrayList<>();
+            for (int self = 0; self < ownerCount; self++) {
+                owners.add(space.newShards(encoding, newPool(), self));
+                owners.getLast().assign(map, self);
+            }
             owners.getFirst().addEntries();
-            for (; owners.stream().anyMatch(owner -> owner.pendingMarkings() > 0); rounds++) {
-                for (Shards owner : owners) {
-                    if (ownerCount > 1) {
-                        owner.beginRound(true);
-                    }
-                    while (owner.expand()) {
-                        mostPending = Math.max(mostPending, owner.pendingMarkings());
-                    }
-                }
+            owners.forEach(Search::bringToRest);
+            leastStatesUnaided =
+                    owners.stream().mapToLong(owner -> owner.states()[0]).min().orElseThrow();
+            ClockSetShardsTest.deliverAll(owners);
+            while (owners.stream().anyMatch(owner -> owner.pendingMarkings() > 0)) {
+                owners.forEach(Search::bringToRest);
                 ClockSetShardsTest.deliverAll(owners);
             }
             counts = ClockSetShardsTest.count(owners);
-            better = owners.getFirst().takeBetterEncoding();
-            leastStates =
-                    owners.stream().mapToLong(owner -> owner.states()[0]).min().orElseThrow();
             owners.forEach(Shards::close);
+        }
+
+        private static void bringToRest(Shards owner) {
+            while (owner.expand()) {
+                // Each call does a part.
+            }
         }
     }
 }

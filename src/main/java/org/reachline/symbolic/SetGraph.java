@@ -99,7 +99,7 @@ public final class SetGraph {
         sink.accept(codec.pack(configuration, declared.marking()), sets.zeros(stops));
     }
 
-    /** @throws OutgrownException if the state does not fit the codec */
+    /** Gives one state as a set. Throws {@link OutgrownException} if it does not fit the codec. */
     public void give(State state, Sink sink) {
         int[] places = clockPlaces(state);
         long[] stops = Arrays.stream(places)

@@ -86,7 +86,9 @@ final class Balancer {
     }
 
     int usefulOwners() {
-        return stretches.map(Stretches::usefulOwners).orElseGet(() -> session.space().usefulOwners((long) peakPending));
+        return stretches
+                .map(Stretches::usefulOwners)
+                .orElseGet(() -> session.space().usefulOwners((long) peakPending));
     }
 
     /**
@@ -94,7 +96,7 @@ final class Balancer {
      * for its memory. A chain does not spread for that, and goes to disk.
      */
     boolean needsAllMembers() {
-        return isLarge() && peakPending >= SpillPolicy.CHAIN_FRONTIER;
+        return isLarge() && (stretches.isPresent() || peakPending >= SpillPolicy.CHAIN_FRONTIER);
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
@@ -150,7 +152,8 @@ final class Balancer {
             present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
         }
         if (stretches.isPresent()) {
-            return Optional.of(new Order.Assign(current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present)));
+            return Optional.of(new Order.Assign(
+                    current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present)));
         }
         double[] speeds = speeds(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);

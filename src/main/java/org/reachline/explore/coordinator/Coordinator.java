@@ -20,8 +20,8 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.model.State;
-import org.reachline.shard.Stretches;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.Stretches;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
@@ -114,7 +114,8 @@ public final class Coordinator extends Actor {
         roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
         scouting.allow(!spill.spilling());
-        Optional<Integer> planned = session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners);
+        Optional<Integer> planned =
+                session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners);
         int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =

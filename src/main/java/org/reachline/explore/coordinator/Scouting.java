@@ -1,9 +1,9 @@
 package org.reachline.explore.coordinator;
 
-import java.util.concurrent.TimeUnit;
 import java.util.Optional;
-import org.reachline.explore.Assignment;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
 import org.reachline.shard.Scout;
 import org.reachline.task.MemoryPool;
@@ -43,11 +43,16 @@ final class Scouting {
         if (progress.phase() == Progress.Phase.COUNTING) {
             stop();
         }
-        if (!allowed || progress.phase() != Progress.Phase.SEARCHING || handle.paused() || ledger.busyNanos() < AFTER_NANOS) {
+        if (!allowed
+                || progress.phase() != Progress.Phase.SEARCHING
+                || handle.paused()
+                || ledger.busyNanos() < AFTER_NANOS) {
             return false;
         }
         MemoryPool memory = session.environment().memory();
-        if (scout == null && progress.frontier() <= WIDEST_FRONTIER && memory.limitBytes() - memory.usedBytes() >= LEAST_FREE_BYTES) {
+        if (scout == null
+                && progress.frontier() <= WIDEST_FRONTIER
+                && memory.limitBytes() - memory.usedBytes() >= LEAST_FREE_BYTES) {
             scout = session.space().scout(ledger.encoding(), memory).orElse(null);
         }
         if (scout == null) {
@@ -63,7 +68,8 @@ final class Scouting {
 
     /** Returns the encoding to start again with, once the search has the cores to gain by it. */
     Optional<byte[]> betterEncoding() {
-        return better.filter(_ -> handle.members().stream().mapToInt(Assignment.Member::threads).sum() > 1);
+        return better.filter(_ ->
+                handle.members().stream().mapToInt(Assignment.Member::threads).sum() > 1);
     }
 
     void stop() {

@@ -18,8 +18,8 @@ import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Division;
-import org.reachline.shard.Stretches;
 import org.reachline.shard.ShardMap;
+import org.reachline.shard.Stretches;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -86,7 +86,8 @@ final class SearchController {
         this.options = options;
         this.parts = parts;
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
-        balancer = new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches);
+        balancer =
+                new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;

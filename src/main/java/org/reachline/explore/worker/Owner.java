@@ -53,7 +53,9 @@ final class Owner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         shards = Tables.open(session, seat, join);
-        needsRounds = session.space().needsRounds() && join.spill() == null && session.space().stretches(join.encoding()).isEmpty();
+        needsRounds = session.space().needsRounds()
+                && join.spill() == null
+                && session.space().stretches(join.encoding()).isEmpty();
         time = new Timekeeper(session.nanoTime());
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }

@@ -70,7 +70,13 @@ final class ClockSetShards implements MemoryShards {
     private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
-    ClockSetShards(MarkingCodec codec, List<State> seeds, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
+    ClockSetShards(
+            MarkingCodec codec,
+            List<State> seeds,
+            GrowthWatch growth,
+            MemoryAccount memory,
+            long seed,
+            Portions portions) {
         this.seeds = seeds;
         this.portions = portions;
         this.memory = memory;

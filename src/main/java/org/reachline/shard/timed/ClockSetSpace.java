@@ -11,11 +11,11 @@ import org.reachline.shard.Division;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
-import org.reachline.shard.Stretches;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Scout;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
+import org.reachline.shard.Stretches;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
@@ -85,7 +85,8 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public Optional<Stretches> stretches(byte[] encoding) {
-        return Optional.ofNullable(SetEncoding.of(encoding).seeding()).map(seeding -> new Stretches(ShardFunction.GROUPS, seeding.usefulOwners()));
+        return Optional.ofNullable(SetEncoding.of(encoding).seeding())
+                .map(seeding -> new Stretches(ShardFunction.GROUPS, seeding.usefulOwners()));
     }
 
     @Override

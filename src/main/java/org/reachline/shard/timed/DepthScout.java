@@ -121,12 +121,17 @@ final class DepthScout implements Scout {
             Regions regions = finder.find(moves);
             MarkingCodec divided = codec.with(regions);
             Map<Integer, List<State>> byRegion = samples.stream()
-                    .collect(groupingBy(state -> divided.clockHash(codec.pack(state), 0), LinkedHashMap::new, toList()));
+                    .collect(
+                            groupingBy(state -> divided.clockHash(codec.pack(state), 0), LinkedHashMap::new, toList()));
             int heaviest = byRegion.values().stream().mapToInt(List::size).max().orElseThrow();
             int owners = (int) Math.min(forWork, samples.size() / heaviest / REGIONS_PER_OWNER);
             if (owners >= (moves == FEWEST_MOVES_IN_A_REGION ? FEWEST_OWNERS : Math.min(forWork, AMPLE_OWNERS))) {
                 LoggerFactory.getLogger(DepthScout.class)
-                        .debug("a lap of {} steps has {} regions, for {} owners", lap.length(), byRegion.size(), owners);
+                        .debug(
+                                "a lap of {} steps has {} regions, for {} owners",
+                                lap.length(),
+                                byRegion.size(),
+                                owners);
                 return Optional.of(lineUp(regions, byRegion, samples.size(), owners));
             }
         }

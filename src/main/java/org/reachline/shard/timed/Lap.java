@@ -69,8 +69,11 @@ final class Lap {
         if (isNew) {
             samples.addAll(ofLeg);
         }
-        if (samples.size() > Math.min(MOST_SAMPLES, MOST_SAMPLED_PLACES / walk.state().marking().length)) {
-            samples = new ArrayList<>(IntStream.range(0, samples.size() / 2).mapToObj(index -> samples.get(2 * index + 1)).toList());
+        if (samples.size()
+                > Math.min(MOST_SAMPLES, MOST_SAMPLED_PLACES / walk.state().marking().length)) {
+            samples = new ArrayList<>(IntStream.range(0, samples.size() / 2)
+                    .mapToObj(index -> samples.get(2 * index + 1))
+                    .toList());
             stepsPerSample *= 2;
         }
     }

@@ -12,7 +12,9 @@ import org.reachline.store.Cbor;
  */
 record SetEncoding(int generosity, @Nullable Seeding seeding) {
     static SetEncoding of(byte[] bytes) {
-        return bytes.length == 0 || bytes[0] == 0 ? new SetEncoding(bytes.length, null) : Cbor.read(bytes, SetEncoding.class);
+        return bytes.length == 0 || bytes[0] == 0
+                ? new SetEncoding(bytes.length, null)
+                : Cbor.read(bytes, SetEncoding.class);
     }
 
     byte[] toBytes() {

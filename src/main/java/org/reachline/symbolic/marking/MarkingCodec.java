@@ -135,7 +135,7 @@ public final class MarkingCodec {
         return true;
     }
 
-    /** @throws OutgrownException if the state's marking does not fit */
+    /** Throws {@link OutgrownException} if the state's marking does not fit. */
     public int[] pack(State state) {
         if (!fits(state)) {
             throw new OutgrownException(state);

@@ -3,6 +3,7 @@ package org.reachline.witness;
 import static org.reachline.witness.ReachedMarkings.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -59,6 +60,10 @@ final class SearchOrder {
     private final Novelty novelty;
     private final Thresholds thresholds;
 
+    // The guide by class of places. A class that its configuration lacks weighs nothing.
+    private final int[] goalTokensOfClass;
+    private final int[] weightOfClass;
+
     private int[] goalKey = {};
     private @Nullable Sighting guide;
     private int[] focus = {};
@@ -73,6 +78,8 @@ final class SearchOrder {
         this.memory = memory;
         novelty = new Novelty(codec, memory);
         thresholds = new Thresholds(codec);
+        goalTokensOfClass = new int[codec.order().classLimit()];
+        weightOfClass = new int[goalTokensOfClass.length];
     }
 
     /** A marking with this key has come to have pending states, from a predecessor. */
@@ -128,6 +135,13 @@ final class SearchOrder {
         guidedSince = turns;
         goalKey = codec.pack(goal.goal().configuration(), goal.marking());
         focus = focusOf(goal.goal());
+        int configuration = goal.goal().configuration();
+        Arrays.fill(weightOfClass, 0);
+        for (int place = 0; place < goal.marking().length; place++) {
+            goalTokensOfClass[codec.order().classOf(configuration, place)] = goal.marking()[place];
+            weightOfClass[codec.order().classOf(configuration, place)] = 1;
+        }
+        Arrays.stream(focus).forEach(place -> weightOfClass[codec.order().classOf(configuration, place)] += FOCUS_WEIGHT);
         byDistance.clear();
         byNovelty.clear();
         novelty.forget();
@@ -179,11 +193,11 @@ final class SearchOrder {
         }
     }
 
-    /** Returns by how many tokens a marking differs from the guide. One of another configuration is far away. */
+    /** Returns by how many tokens a marking differs from the guide. */
     private int distanceToGoal(int[] key) {
         int configuration = codec.configurationOf(key, 0);
         if (configuration != codec.configurationOf(goalKey, 0)) {
-            return Short.MAX_VALUE;
+            return distanceOverSwitches(configuration, key);
         }
         Fields fields = codec.fields(configuration);
         long distance = 0;
@@ -195,6 +209,24 @@ final class SearchOrder {
             inFocus += Math.abs(fields.tokens(key, 0, place) - fields.tokens(goalKey, 0, place));
         }
         return (int) (Math.min(distance, Integer.MAX_VALUE / 2) + FOCUS_WEIGHT * Math.min(inFocus, Short.MAX_VALUE));
+    }
+
+    /**
+     * Compares the places that switches keep. A buffer may fill only at full speed, and then be kept by the switch into a
+     * slower mode. A configuration that keeps nothing for the guide is far away.
+     */
+    private int distanceOverSwitches(int configuration, int[] key) {
+        long distance = 1;
+        boolean anyKept = false;
+        for (int place : codec.order().places(configuration)) {
+            int placeClass = codec.order().classOf(configuration, place);
+            if (weightOfClass[placeClass] > 0) {
+                long tokens = codec.fields(configuration).tokens(key, 0, place);
+                distance += weightOfClass[placeClass] * Math.abs(tokens - goalTokensOfClass[placeClass]);
+                anyKept = true;
+            }
+        }
+        return anyKept ? (int) Math.min(distance, Short.MAX_VALUE) : Short.MAX_VALUE;
     }
 
     /** Returns the places that a violated invariant reads. */

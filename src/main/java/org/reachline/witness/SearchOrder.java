@@ -141,7 +141,8 @@ final class SearchOrder {
             goalTokensOfClass[codec.order().classOf(configuration, place)] = goal.marking()[place];
             weightOfClass[codec.order().classOf(configuration, place)] = 1;
         }
-        Arrays.stream(focus).forEach(place -> weightOfClass[codec.order().classOf(configuration, place)] += FOCUS_WEIGHT);
+        Arrays.stream(focus)
+                .forEach(place -> weightOfClass[codec.order().classOf(configuration, place)] += FOCUS_WEIGHT);
         byDistance.clear();
         byNovelty.clear();
         novelty.forget();

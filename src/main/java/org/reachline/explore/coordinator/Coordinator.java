@@ -193,7 +193,7 @@ public final class Coordinator extends Actor {
         if (scouting.advance()) {
             return 0;
         }
-        scouting.betterEncoding().ifPresent(better -> restartWith(() -> startFrom(Manifest.empty(better))));
+        scouting.betterEncoding().ifPresent(better -> restartWith(() -> startFrom(ledger.newStart(better))));
         boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
     }

@@ -170,6 +170,25 @@ final class Ledger {
                 handedOver);
     }
 
+    /**
+     * Returns the manifest of a new start that will soon make up for what it drops. Its progress goes on from the present
+     * one. The planner would otherwise take it for a search that finds nothing, and pause it.
+     */
+    Manifest newStart(byte[] encoding) {
+        return new Manifest(
+                List.of(),
+                List.of(),
+                encoding,
+                new byte[0],
+                latest.totalStates(),
+                0,
+                List.of(),
+                0,
+                networkBytes,
+                busyNanos,
+                true);
+    }
+
     Work work() {
         return new Work(latest.totalStates(), 0, 0, 0, resumedStates(), networkBytes);
     }

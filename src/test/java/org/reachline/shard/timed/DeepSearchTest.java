@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.graph.Tally;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Scout;
@@ -133,12 +134,13 @@ public class DeepSearchTest {
             owners.forEach(Search::bringToRest);
             leastStatesUnaided =
                     owners.stream().mapToLong(owner -> owner.states()[0]).min().orElseThrow();
-            ClockSetShardsTest.deliverAll(owners);
+            Owners.deliverAll(owners);
             while (owners.stream().anyMatch(owner -> owner.pendingMarkings() > 0)) {
                 owners.forEach(Search::bringToRest);
-                ClockSetShardsTest.deliverAll(owners);
+                Owners.deliverAll(owners);
             }
-            counts = ClockSetShardsTest.count(owners);
+            Tally sum = Owners.tally(owners);
+            counts = List.of(sum.states(), sum.edges());
             owners.forEach(Shards::close);
         }
 

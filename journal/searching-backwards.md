@@ -66,8 +66,25 @@ need about as much as the guided search. It helps where the states are spread ov
 
 Walking back through the owners' checkpoint logs would need no second search. But they have no common order, and lose their own when shards move.
 
+## Letting the owners go
+
+Owners waited for the forward search as long as the count had taken, up to 20 s, and kept nodes that the scheduler had given away. They now wait 3 s, and leave
+if they lose a node. The exception is a task that fits only on several nodes, whose trace would then have no other search.
+
+A search for a path ends with its first answer, when a slow owner may not have begun it. That owner used to begin afterwards, and its news could arrive in the next pass.
+Simulated owners had always been quick enough. `OwnedSetsTest` now lets each work only while those before it cannot.
+
+## Switching for ever in no time
+
+A `leads to` must disregard paths that only switch. That is a greatest fixed point, which loses one step of those paths in each turn. On `faults` the line can switch between
+two modes while both drills are broken, so `not proc.ctl.idle leads to proc.ctl.idle` had no verdict after 200 s, where the count takes 16 s.
+
+I tried a pass of `A[left U removed]` after each turn, to take out whole paths at once. Idle switches stop that pass too: the set still shrank after 45 turns, and a turn took 2 to 4 s
+in place of 1.5 s. It was dropped. A pass that treats all states joined by idle switches as one should need only one turn.
+
 ## What is left
 
+- A task with properties cannot put its states on disk, since a pass needs all of them at once.
 - An untimed task that fits only on several nodes or on disk has no third search.
 - A chain that gains one state a round copies a wide node each time, as the forward search did before it had single states.
 - Owners are not added for the memory that the lists take.

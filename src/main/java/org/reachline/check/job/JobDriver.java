@@ -244,7 +244,7 @@ final class JobDriver implements Job {
         } catch (NoVerdictException undecided) {
             return failed(Failures.describe(undecided));
         }
-        TimeLocks timeLocks = TimeLocks.in(parsed, answers, this::yieldToEnd);
+        TimeLocks timeLocks = TimeLocks.in(parsed.model(), properties, answers, this::yieldToEnd);
         reported =
                 Stream.concat(reported.stream(), timeLocks.witnesses().stream()).toList();
         return new Verdicts(parsed, answers, agenda.counterexamples(reported), agenda.verdicts(answers))

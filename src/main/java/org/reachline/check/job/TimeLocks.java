@@ -24,7 +24,7 @@ import org.reachline.task.Witness;
 import org.reachline.warning.TimeLockProof;
 
 /**
- * What a complete check knows of its time locks. Exploration in memory decides them. Elsewhere a configuration has none if {@link
+ * What a complete check knows of its time locks. The engines decide them unless memory is short. Then a configuration has none if {@link
  * TimeLockProof} says so. Otherwise its part is searched state by state, which settles it only if the part is small or a
  * time lock turns up.
  *
@@ -47,21 +47,21 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
             .build();
 
     /** The answers cover the model's graph. */
-    static TimeLocks in(ParsedModel parsed, List<PartAnswer> answers, Runnable interruption) {
+    static TimeLocks in(Model model, BuiltInProperties properties, List<PartAnswer> answers, Runnable interruption) {
         List<Witness> witnesses = new ArrayList<>();
         SortedSet<Integer> undecided = new TreeSet<>();
         TraceBudget traces = new TraceBudget(Witness.MAX_MOVES);
         for (PartAnswer answer : answers) {
             Set<Integer> open = answer.shares().entrySet().stream()
                     .filter(share -> !answer.knowsTimeLocks()
-                            && isJudged(parsed, share.getKey())
-                            && TimeLockProof.fails(parsed.model(), share.getKey(), share.getValue()))
+                            && properties.seeksTimeLock(share.getKey())
+                            && TimeLockProof.fails(model, share.getKey(), share.getValue()))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toCollection(HashSet::new));
             if (answer.knowsTimeLocks()) {
                 answer.timeLocks()
-                        .filter(witness -> isJudged(parsed, witness.goal().configuration()))
-                        .forEach(witness -> witnesses.add(replayable(witness, parsed.model())));
+                        .filter(witness -> properties.seeksTimeLock(witness.goal().configuration()))
+                        .forEach(witness -> witnesses.add(replayable(witness, model)));
             } else if (!open.isEmpty()) {
                 TimeLockSample sample = sample(answer, interruption);
                 for (Witness witness :
@@ -74,13 +74,6 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
             }
         }
         return new TimeLocks(witnesses, List.copyOf(undecided));
-    }
-
-    private static boolean isJudged(ParsedModel parsed, int configuration) {
-        return !parsed.findingRules()
-                .allows(
-                        Allowance.NO_TIME_LOCK,
-                        parsed.model().configurations().get(configuration).name());
     }
 
     /** Leaves a trace out if the interpreter, which goes state by state, cannot tell that it ends in a time lock. */

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +30,10 @@ final class WidestRanges {
     private static final int LEAST_VALUES = 3;
 
     private final Nets nets;
-    private final Map<String, Long> timers = new LinkedHashMap<>();
-    private final Map<String, Long> buffers = new LinkedHashMap<>();
+
+    // By configuration and the place's name.
+    private final Map<Integer, Map<String, Long>> timers = new LinkedHashMap<>();
+    private final Map<Integer, Map<String, Long>> buffers = new LinkedHashMap<>();
 
     private WidestRanges(Task task) {
         nets = new Nets(task);
@@ -43,9 +47,10 @@ final class WidestRanges {
         }
         WidestRanges ranges = new WidestRanges(task);
         ranges.walk(task);
+        boolean staysInMemory = failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && !task.claims().isEmpty();
         return new NoVerdictException(
                 failure.reason(),
-                failure.getMessage() + widest("timers", ranges.timers) + widest("buffers", ranges.buffers),
+                failure.getMessage() + (staysInMemory ? "; the states of a model with properties never go to disk" : "") + widest("timers", ranges.timers) + widest("buffers", ranges.buffers),
                 failure.witnesses());
     }
 
@@ -76,13 +81,17 @@ final class WidestRanges {
         for (int place = 0; place < net.placeCount(); place++) {
             if (state.marking()[place] > 0) {
                 String name = net.configuration().places().get(place).name();
-                timers.merge(name, net.stop(place) + 1, Math::max);
-                buffers.merge(name, state.marking()[place] + 1L, Math::max);
+                timers.computeIfAbsent(state.configuration(), _ -> new LinkedHashMap<>()).merge(name, net.stop(place) + 1, Math::max);
+                buffers.computeIfAbsent(state.configuration(), _ -> new LinkedHashMap<>()).merge(name, state.marking()[place] + 1L, Math::max);
             }
         }
     }
 
-    private static String widest(String kind, Map<String, Long> values) {
+    /** Configurations share most of their places, so only those of the one with the widest are named. */
+    private static String widest(String kind, Map<Integer, Map<String, Long>> byConfiguration) {
+        Map<String, Long> values = byConfiguration.values().stream()
+                .max(Comparator.comparing(places -> Collections.max(places.values())))
+                .orElse(Map.of());
         return values.entrySet().stream()
                 .filter(entry -> entry.getValue() >= LEAST_VALUES)
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())

@@ -42,6 +42,9 @@ final class BackwardClockSets implements BackwardShards {
     /** Work is counted in words of new nodes. A marking and a move cost about this much besides. */
     private static final int WORK_PER_STEP = 8;
 
+    /** Most markings of a sweep need no new nodes, and so no collection. Up to this many of those are taken at once. */
+    private static final int MARKINGS_PER_STEP = 16;
+
     private static final int MOST_STATES_OF_AN_ANSWER = 1_000;
 
     /** The search for a path gives up once the room that is left is less than this part of what it holds. */
@@ -176,9 +179,14 @@ final class BackwardClockSets implements BackwardShards {
 
     private void sweep(IntConsumer action, Runnable end) {
         sweeps.add(new Sweep(
-                marking -> {
-                    action.accept(marking);
-                    return marking + 1;
+                first -> {
+                    long work = diagrams.work();
+                    int limit = Math.min(markings.ownCount(), first + MARKINGS_PER_STEP);
+                    int marking = first;
+                    do {
+                        action.accept(marking++);
+                    } while (marking < limit && diagrams.work() == work);
+                    return marking;
                 },
                 end));
     }

@@ -91,7 +91,7 @@ class LocalExplorerTest {
                         .isEqualTo(expected);
                 answers++;
             } catch (CompletionException refusal) {
-                assertThat(refusal).hasMessageContaining("out of memory");
+                assertThat(refusal).hasMessageContainingAll("out of memory", "properties never go to disk");
                 refusals++;
             }
         }

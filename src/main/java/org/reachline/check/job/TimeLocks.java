@@ -15,8 +15,6 @@ import java.util.stream.Collectors;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Model;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
@@ -60,7 +58,8 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                     .collect(Collectors.toCollection(HashSet::new));
             if (answer.knowsTimeLocks()) {
                 answer.timeLocks()
-                        .filter(witness -> properties.seeksTimeLock(witness.goal().configuration()))
+                        .filter(witness ->
+                                properties.seeksTimeLock(witness.goal().configuration()))
                         .forEach(witness -> witnesses.add(replayable(witness, model)));
             } else if (!open.isEmpty()) {
                 TimeLockSample sample = sample(answer, interruption);

@@ -47,10 +47,14 @@ final class WidestRanges {
         }
         WidestRanges ranges = new WidestRanges(task);
         ranges.walk(task);
-        boolean staysInMemory = failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && !task.claims().isEmpty();
+        boolean staysInMemory = failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
+                && !task.claims().isEmpty();
         return new NoVerdictException(
                 failure.reason(),
-                failure.getMessage() + (staysInMemory ? "; the states of a model with properties never go to disk" : "") + widest("timers", ranges.timers) + widest("buffers", ranges.buffers),
+                failure.getMessage()
+                        + (staysInMemory ? "; the states of a model with properties never go to disk" : "")
+                        + widest("timers", ranges.timers)
+                        + widest("buffers", ranges.buffers),
                 failure.witnesses());
     }
 
@@ -81,8 +85,10 @@ final class WidestRanges {
         for (int place = 0; place < net.placeCount(); place++) {
             if (state.marking()[place] > 0) {
                 String name = net.configuration().places().get(place).name();
-                timers.computeIfAbsent(state.configuration(), _ -> new LinkedHashMap<>()).merge(name, net.stop(place) + 1, Math::max);
-                buffers.computeIfAbsent(state.configuration(), _ -> new LinkedHashMap<>()).merge(name, state.marking()[place] + 1L, Math::max);
+                timers.computeIfAbsent(state.configuration(), _ -> new LinkedHashMap<>())
+                        .merge(name, net.stop(place) + 1, Math::max);
+                buffers.computeIfAbsent(state.configuration(), _ -> new LinkedHashMap<>())
+                        .merge(name, state.marking()[place] + 1L, Math::max);
             }
         }
     }

@@ -12,8 +12,10 @@ import org.reachline.shard.MemoryShards;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.Scout;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
+import org.reachline.shard.Stretches;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
@@ -56,21 +58,41 @@ public final class ClockSetSpace implements StateSpace {
         Unboundedness.check(nets, task().entries().stream().map(nets::declared).toList());
     }
 
-    /** An encoding has as many bytes as its codec's generosity. */
     @Override
     public byte[] widen(byte[] encoding, State source) {
         Unboundedness.check(nets, List.of(source));
-        return new byte[codecOf(encoding).nextGenerosity()];
+        SetEncoding old = SetEncoding.of(encoding);
+        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding()).toBytes();
     }
 
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
-        return withAccount(pool, memory -> new ClockSetShards(codecOf(encoding), growth, memory, seed, portions));
+        SetEncoding parts = SetEncoding.of(encoding);
+        return newTables(codecOf(parts), parts.seeds(), pool, seed);
+    }
+
+    private ClockSetShards newTables(MarkingCodec codec, List<State> seeds, MemoryPool pool, long seed) {
+        return withAccount(pool, memory -> new ClockSetShards(codec, seeds, growth, memory, seed, portions));
+    }
+
+    @Override
+    public Optional<Scout> scout(byte[] encoding, MemoryPool pool) {
+        MarkingCodec codec = codecOf(SetEncoding.of(encoding));
+        return codec.hasRegions()
+                ? Optional.empty()
+                : Optional.of(new DepthScout(codec, portions.work(), () -> newTables(codec, List.of(), pool, 0)));
+    }
+
+    @Override
+    public Optional<Stretches> stretches(byte[] encoding) {
+        return Optional.ofNullable(SetEncoding.of(encoding).seeding())
+                .map(seeding -> new Stretches(ShardFunction.GROUPS, seeding.usefulOwners()));
     }
 
     @Override
     public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool pool, SpillFiles files) {
-        return withAccount(pool, memory -> new LayeredPaths(codecOf(encoding), goals, memory, files, portions));
+        return withAccount(
+                pool, memory -> new LayeredPaths(codecOf(SetEncoding.of(encoding)), goals, memory, files, portions));
     }
 
     /** Makes what will close its own account. */
@@ -85,11 +107,12 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     /** The first owner builds it, and the others wait for it. */
-    private synchronized MarkingCodec codecOf(byte[] encoding) {
-        if (open == null || open.generosity() != encoding.length) {
-            open = new MarkingCodec(nets, encoding.length);
+    private synchronized MarkingCodec codecOf(SetEncoding encoding) {
+        if (open == null || open.generosity() != encoding.generosity()) {
+            open = new MarkingCodec(nets, encoding.generosity());
         }
-        return open;
+        Seeding seeding = encoding.seeding();
+        return seeding == null ? open : open.with(seeding.regions());
     }
 
     @Override

@@ -35,6 +35,7 @@ final class WitnessSearch {
     /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
     private static final long FRESH_START_WORK = 2_000_000;
 
+    private static final int MOST_FRESH_MISSES = 4;
     private static final int TURN_GROWTH = 4;
     private static final int WALKS_FACTOR = 20;
 
@@ -48,6 +49,9 @@ final class WitnessSearch {
 
     private final Map<Target, Witness> found = new HashMap<>();
     private final List<Visit> guidedEnds = new ArrayList<>();
+
+    /** For how many goals in a row no path of their own was found. Each halves the work for the next one's. */
+    private int freshMisses;
 
     WitnessSearch(SymbolicTask task, Reachability reachability) {
         this.task = task;
@@ -108,11 +112,12 @@ final class WitnessSearch {
         meter.allocate(Novelty.BYTES);
         try (PathSearch search = guidedTo(moments.get(), target)) {
             BooleanSupplier done = () -> !open.containsKey(target);
-            long freshStart = Math.min(work, FRESH_START_WORK * 10 / Math.max(10, targets.size()));
+            long freshStart = Math.min(work, FRESH_START_WORK * 10 / Math.max(10, targets.size())) >> freshMisses;
             search.run(freshStart, done);
             if (!done.getAsBoolean()) {
                 seekLastStep(target, freshStart, done);
             }
+            freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
                     search.reach(visit);

@@ -12,6 +12,7 @@ final class Reachability {
     private final List<Forest.Root> entered;
     private final List<Forest.Root> moments;
     private final List<Forest.Root> states;
+    private final List<TimeSaturation> closures;
 
     Reachability(SymbolicTask task) {
         this.task = task;
@@ -19,6 +20,7 @@ final class Reachability {
         entered = task.holdEach(task::start);
         moments = task.holdEach(_ -> Forest.EMPTY);
         states = task.holdEach(_ -> Forest.EMPTY);
+        closures = task.modes.stream().map(mode -> new TimeSaturation(forest, mode.saturation())).toList();
     }
 
     int entered(Mode mode) {
@@ -84,7 +86,7 @@ final class Reachability {
         int known = moments(mode);
         int instant = forest.union(known, mode.saturation().close(entered(mode)));
         moments.get(mode.index())
-                .set(new TimeSaturation(forest, mode.saturation())
+                .set(closures.get(mode.index())
                         .close(instant, known, mode.dynamics().tick()));
     }
 }

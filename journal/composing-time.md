@@ -37,6 +37,8 @@ step at once.
 | Five modules | 1.8e8 | no answer in 10 s | 5.0 |
 | Five modules, two modes | 2.6e8 | no answer in 10 s | 24 |
 
+Whole children have since become [one of two choices](composing-the-giants.md#what-is-ticked-again).
+
 ## Jumps in time
 
 Dividing all bounds by their common factor is exact when no window is open and no switch keeps a clock. A line of two

@@ -20,6 +20,7 @@ import org.reachline.report.Json;
 import org.reachline.report.Markings;
 import org.reachline.report.Playback;
 import org.reachline.report.Printable;
+import org.reachline.report.PropertyReplay;
 import org.reachline.report.Step;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,10 +59,17 @@ final class ReplayCommand implements Callable<Integer> {
         ParsedModel parsed = ModelReader.parse(file.query() == null ? sources : sources.withQuery(file.query()));
         Model model = parsed.model();
         Counterexample claim = file.claim();
-        Playback.End end = new Playback(model, parsed.properties()).play(claim, step -> show(model, step));
-        if (end.fault() != null) {
-            print("The trace does not hold: " + end.fault());
+        Playback.End end = new Playback(model).play(claim, step -> show(model, step));
+        PropertyReplay shown = end.fault() == null && claim.concernsOwnProperty()
+                ? PropertyReplay.of(parsed, claim, end.moves())
+                : new PropertyReplay(end.fault(), true);
+        if (shown.fault() != null) {
+            print("The trace does not hold: " + shown.fault());
             return ExitCode.FOUND;
+        }
+        if (!shown.confirmed()) {
+            print(
+                    "Every entry is an edge. What the formula says of all paths is taken on trust, since they have too many states.");
         }
         print("The trace holds. "
                 + (file.query() == null ? Endings.title(claim) : "Its last state satisfies the formula") + ":");

@@ -2,6 +2,7 @@ package org.reachline.property;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,11 +22,11 @@ import org.reachline.task.Verdict;
 /**
  * Holds the trace of a claim against the plain interpreter: that it is a path, that its loop closes, and that it shows
  * the claim to fail, or ends in a counted state. What a formula says of all paths from a state can be checked only by
- * listing them, and where they are too many, it is taken to be as the trace needs it.
+ * listing them, so where they are too many, a trace can be without a fault and yet not confirmed. Not thread-safe.
  */
 public final class TraceCheck {
     private final Interpreter interpreter;
-    private final boolean lateSwitches;
+    private final Claim claim;
     private final List<Move> moves;
     private final int loop;
     private final int last;
@@ -35,20 +36,20 @@ public final class TraceCheck {
 
     private @Nullable SetAlgebra algebra;
 
-    private TraceCheck(Interpreter interpreter, Claim claim, List<Move> moves, int loop) {
+    /** Whether what is not known about a state counts for the trace. */
+    private boolean lenient;
+
+    /** {@code loop} is that of a {@link Verdict.Trace}. */
+    public TraceCheck(Interpreter interpreter, Claim claim, List<Move> moves, int loop) {
         this.interpreter = interpreter;
         this.moves = moves;
         this.loop = loop;
-        lateSwitches = claim instanceof Claim.LeadsTo;
+        this.claim = claim;
         last = moves.size();
     }
 
-    /** Returns why a trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}. */
-    public static @Nullable String fault(Interpreter interpreter, Claim claim, List<Move> moves, int loop, long work) {
-        return new TraceCheck(interpreter, claim, moves, loop).fault(claim, work);
-    }
-
-    private @Nullable String fault(Claim claim, long work) {
+    /** Returns why the trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}. */
+    public @Nullable String fault(long work) {
         State end = walk(last, (_, _) -> {});
         if (end == null) {
             return "an entry is not an edge";
@@ -59,6 +60,17 @@ public final class TraceCheck {
         if (work > 0 && !list(interpreter.initial(), work / 2)) {
             list(end, work / 2);
         }
+        lenient = true;
+        return whyNotShown();
+    }
+
+    /** Whether a trace in which {@link #fault} has found none rests on nothing that is not known. */
+    public boolean isConfirmed() {
+        lenient = false;
+        return whyNotShown() == null;
+    }
+
+    private @Nullable String whyNotShown() {
         return switch (claim) {
             case Claim.Holds holds ->
                 shown(holds.formula(), false).get(0) ? null : "it does not show that the formula is false";
@@ -81,16 +93,16 @@ public final class TraceCheck {
         }
     }
 
-    private boolean isUnanswered(Claim.LeadsTo claim) {
-        BitSet trigger = possible(claim.trigger(), true);
-        BitSet waiting = possible(claim.response(), false);
+    private boolean isUnanswered(Claim.LeadsTo leads) {
+        BitSet trigger = possible(leads.trigger(), true);
+        BitSet waiting = possible(leads.response(), false);
         if (trigger.intersects(endless(waiting))) {
             return true;
         }
         long waits = 0;
         for (int position = last - 1; position >= 0; position--) {
             waits = waiting.get(position) ? waits + moves.get(position).delay() : 0;
-            if (trigger.get(position) && waits > claim.limit()) {
+            if (trigger.get(position) && waits > leads.limit()) {
                 return true;
             }
         }
@@ -99,32 +111,37 @@ public final class TraceCheck {
 
     /** Returns the positions from which the rest of the trace may be the reason why a formula has a value. */
     private BitSet shown(StateFormula formula, boolean value) {
-        BitSet shown = possible(formula, value);
-        if (CtlCheck.hasPath(formula, value)) {
-            shown.and(
-                    switch (formula) {
-                        case StateFormula.Not not -> shown(not.operand(), !value);
-                        case StateFormula.And and ->
-                            union(and.operands().stream()
-                                    .filter(operand -> !value || CtlCheck.hasPath(operand, true))
-                                    .map(operand -> shown(operand, value)));
-                        case StateFormula.ExistsNext next ->
-                            shown(next.operand(), true).get(1, last + 1);
-                        case StateFormula.ExistsUntil until ->
-                            until(possible(until.through(), true), shown(until.goal(), true));
-                        case StateFormula.AllUntil until -> {
-                            BitSet waiting = possible(until.goal(), false);
-                            BitSet stopped = possible(until.through(), false);
-                            stopped.and(waiting);
-                            yield union(Stream.of(endless(waiting), until(waiting, stopped)));
-                        }
-                        default -> shown;
-                    });
+        if (!CtlCheck.hasPath(formula, value)) {
+            return possible(formula, value);
         }
+        return switch (formula) {
+            case StateFormula.Not not -> shown(not.operand(), !value);
+            case StateFormula.And and ->
+                union(and.operands().stream()
+                        .filter(operand -> !value || CtlCheck.hasPath(operand, true))
+                        .map(operand -> value ? shownAmong(and.operands(), operand) : shown(operand, false)));
+            case StateFormula.ExistsNext next -> shown(next.operand(), true).get(1, last + 1);
+            case StateFormula.ExistsUntil until -> until(possible(until.through(), true), shown(until.goal(), true));
+            case StateFormula.AllUntil until -> {
+                BitSet waiting = possible(until.goal(), false);
+                BitSet stopped = possible(until.through(), false);
+                stopped.and(waiting);
+                yield union(Stream.of(endless(waiting), until(waiting, stopped)));
+            }
+            default -> possible(formula, value);
+        };
+    }
+
+    /** Returns the positions from which the trace shows one formula of several to be true, and the others may be true. */
+    private BitSet shownAmong(List<StateFormula> operands, StateFormula followed) {
+        List<StateFormula> others = new ArrayList<>(operands);
+        others.remove(followed);
+        BitSet shown = shown(followed, true);
+        shown.and(possible(new StateFormula.And(others), true));
         return shown;
     }
 
-    /** Returns the positions at which a formula has a value, or is not known to lack it. */
+    /** Returns the positions at which a formula has a value or, if lenient, is not known to lack it. */
     private BitSet possible(StateFormula formula, boolean value) {
         return switch (formula) {
             case StateFormula.Marking marking ->
@@ -154,11 +171,11 @@ public final class TraceCheck {
     private BitSet byListing(StateFormula formula, boolean value) {
         InterpretedSets sets = listed;
         if (sets == null) {
-            return complement(new BitSet());
+            return lenient ? complement(new BitSet()) : new BitSet();
         }
         int satisfying = requireNonNull(algebra).satisfying(formula);
         return where(state ->
-                !sets.lists(state) || sets.members(satisfying, List.of(state)).get(0) == value);
+                sets.lists(state) ? sets.members(satisfying, List.of(state)).get(0) == value : lenient);
     }
 
     /** Returns the positions from which the trace stays among some for ever: in its loop, or because it ends at rest. */
@@ -204,7 +221,9 @@ public final class TraceCheck {
         visitor.accept(state, 0);
         for (int position = 0; position < length; position++) {
             Move move = moves.get(position);
-            state = (lateSwitches ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move))
+            state = (claim instanceof Claim.LeadsTo
+                            ? interpreter.followAtAnyMoment(state, move)
+                            : interpreter.follow(state, move))
                     .orElse(null);
             if (state == null) {
                 return null;

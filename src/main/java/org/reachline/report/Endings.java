@@ -69,13 +69,13 @@ public final class Endings {
 
     private static List<String> whereItEnds(Model model, Counterexample counterexample, State end) {
         List<String> lines = new ArrayList<>();
-        lines.add(counterexample.configuration() + ": " + String.join(" ", Markings.describe(model, end)));
         Interpreter interpreter = new Interpreter(model);
         if (counterexample.loop() != null) {
             lines.add("the steps from " + Words.number(counterexample.loop() + 1L) + " on repeat for ever");
         } else if (interpreter.longestWait(end) == Long.MAX_VALUE) {
             lines.add("nothing falls due any more");
         }
+        lines.add(counterexample.configuration() + ": " + Words.some(Markings.describe(model, end)));
         if (interpreter.isDeadlock(end)) {
             lines.addAll(waits(model, end));
         }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +15,13 @@ import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
-import org.reachline.model.Property;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.property.TraceCheck;
-import org.reachline.task.Verdict;
 
 /** Fires counterexamples by their names with the plain interpreter. One thread uses it at a time. */
 public final class Playback {
-    /** The work for listing states, where a property speaks of all paths from one. It takes some seconds. */
-    private static final long LISTING_WORK = 400_000_000;
-
     private final Model model;
-    private final @Nullable List<Property> properties;
     private final Interpreter interpreter;
     private final Map<String, Integer> switchIndexes;
     private final Map<Integer, Map<String, Integer>> transitionIndexes = new HashMap<>();
@@ -37,17 +29,13 @@ public final class Playback {
     /**
      * Where a playback ended.
      *
-     * @param fault is why the counterexample is none, or null if it holds
+     * @param fault is why the counterexample is none, or null if it holds. What the trace of one of the model's own
+     *     properties shows is left to {@link PropertyReplay}.
      */
-    public record End(State state, @Nullable String fault) {}
+    public record End(
+            State state, List<Move> moves, @Nullable String fault) {}
 
-    /** Makes one that only tells the traces of the model's own properties, and does not check what they show. */
     public Playback(Model model) {
-        this(model, null);
-    }
-
-    public Playback(Model model, @Nullable List<Property> properties) {
-        this.properties = properties;
         this.model = model;
         interpreter = new Interpreter(model);
         switchIndexes = indexes(model.switches().stream().map(Switch::name).toList());
@@ -62,7 +50,7 @@ public final class Playback {
         Step step = new Step(0, 0, null, null, interpreter.initial());
         viewer.accept(step);
         if (counterexample.traceLeftOut() != null) {
-            return new End(step.after(), counterexample.traceLeftOut());
+            return new End(step.after(), List.of(), counterexample.traceLeftOut());
         }
         boolean own = counterexample.concernsOwnProperty();
         List<Move> moves = new ArrayList<>();
@@ -76,11 +64,12 @@ public final class Playback {
             if (next.isEmpty()) {
                 return new End(
                         state,
+                        moves,
                         "entry %s is not an edge: wait %s, %s".formatted(step.number(), entry.delay(), step.action()));
             }
             viewer.accept(step);
         }
-        return new End(step.after(), disproof(counterexample, moves, step.after()));
+        return new End(step.after(), moves, disproof(counterexample, step.after()));
     }
 
     private Optional<Move> move(Counterexample.Entry entry, State state) {
@@ -100,13 +89,13 @@ public final class Playback {
                 entry.delay(), entry.fire().stream().map(indexes::get).sorted().toList()));
     }
 
-    private @Nullable String disproof(Counterexample claim, List<Move> moves, State end) {
+    private @Nullable String disproof(Counterexample claim, State end) {
         Configuration configuration = configuration(end);
         if (!configuration.name().equals(claim.configuration())) {
             return "the trace ends in " + configuration.name() + ", not in " + claim.configuration();
         }
         if (claim.concernsOwnProperty()) {
-            return properties == null ? null : ownDisproof(claim, moves, properties);
+            return null;
         }
         if (claim.endsInStandstill()) {
             return new StandstillSearch(model, interpreter).isStandstill(end)
@@ -133,20 +122,6 @@ public final class Playback {
                         ? null
                         : "the last state does not violate an invariant named " + claim.invariant();
         };
-    }
-
-    private @Nullable String ownDisproof(Counterexample claim, List<Move> moves, List<Property> known) {
-        for (Property property : known) {
-            if (property.name().equals(claim.property())) {
-                return TraceCheck.fault(
-                        interpreter,
-                        property.claim(),
-                        moves,
-                        Objects.requireNonNullElse(claim.loop(), Verdict.Trace.NO_LOOP),
-                        LISTING_WORK);
-            }
-        }
-        return "the model has no property named " + claim.property();
     }
 
     private Configuration configuration(State state) {

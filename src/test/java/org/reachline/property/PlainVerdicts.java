@@ -66,7 +66,7 @@ public final class PlainVerdicts {
                     .isEqualTo(traced);
             if (traced) {
                 Verdict.Trace trace = verdict.trace();
-                assertThat(TraceCheck.fault(plain.interpreter, claim, trace.moves(), trace.loop(), 0))
+                assertThat(new TraceCheck(plain.interpreter, claim, trace.moves(), trace.loop()).fault(0))
                         .isNull();
                 plain.checkTrace(claim, verdict);
             }

@@ -60,7 +60,7 @@ final class OwnProperties {
     }
 
     private State replay(Property property, Verdict.Trace trace) {
-        String fault = TraceCheck.fault(interpreter, property.claim(), trace.moves(), trace.loop(), 0);
+        String fault = new TraceCheck(interpreter, property.claim(), trace.moves(), trace.loop()).fault(0);
         checkState(fault == null, "the trace of property %s does not replay: %s", property.name(), fault);
         State state = interpreter.initial();
         for (Move move : trace.moves()) {

@@ -58,6 +58,9 @@ public final class FormulaReader {
                 throw id.repeats(new Name(first.name(), first.location()));
             }
         }
+        if (properties.isEmpty()) {
+            throw root.error("<property-set> has no <property>");
+        }
         return List.copyOf(properties.values());
     }
 

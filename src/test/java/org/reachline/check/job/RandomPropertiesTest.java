@@ -20,6 +20,7 @@ import org.reachline.model.Property;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.InterpretedSets;
 import org.reachline.report.Playback;
+import org.reachline.report.PropertyReplay;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Task;
 import org.reachline.testing.RandomClaims;
@@ -51,12 +52,14 @@ final class RandomPropertiesTest {
                         .as("seed %d", seed)
                         .extracting(PropertyResult::holds, PropertyResult::value)
                         .isEqualTo(expected(task));
-                Playback playback = new Playback(task.model(), parsed.properties());
+                Playback playback = new Playback(task.model());
                 for (PropertyResult failed :
                         own.stream().filter(property -> !property.holds()).toList()) {
-                    assertThat(playback.play(failed.counterexample(), _ -> {}).fault())
+                    Playback.End end = playback.play(failed.counterexample(), _ -> {});
+                    assertThat(end.fault()).as("seed %d: %s", seed, failed).isNull();
+                    assertThat(PropertyReplay.of(parsed, failed.counterexample(), end.moves()))
                             .as("seed %d: %s", seed, failed)
-                            .isNull();
+                            .isEqualTo(new PropertyReplay(null, true));
                     loops += failed.counterexample().loop() == null ? 0 : 1;
                 }
             }

@@ -1,0 +1,45 @@
+package org.reachline.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.task.Verdict;
+import org.reachline.testing.Models;
+
+final class TraceCheckTest {
+    @Test
+    void aClaimAboutAllPathsIsRefutedOrConfirmedOnlyIfTheirStatesAreListed() {
+        TraceCheck wrong = emptyTraceOf("AG EF ctl.worn");
+        TraceCheck right = emptyTraceOf("EF (ctl.idle and ctl.worn)");
+
+        assertThat(wrong.fault(0)).isNull();
+        assertThat(wrong.isConfirmed()).isFalse();
+        assertThat(wrong.fault(1_000_000)).contains("does not show");
+        assertThat(right.fault(0)).isNull();
+        assertThat(right.isConfirmed()).isFalse();
+        assertThat(right.fault(1_000_000)).isNull();
+        assertThat(right.isConfirmed()).isTrue();
+    }
+
+    @Test
+    void aClaimAboutOnePathNeedsNoListing() {
+        TraceCheck right = emptyTraceOf("AG not ctl.idle");
+
+        assertThat(right.fault(0)).isNull();
+        assertThat(right.isConfirmed()).isTrue();
+        assertThat(emptyTraceOf("AG ctl.idle").fault(0)).contains("does not show");
+    }
+
+    private static TraceCheck emptyTraceOf(String property) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER + "property p : " + property));
+        return new TraceCheck(
+                new Interpreter(parsed.model()),
+                parsed.properties().getFirst().claim(),
+                List.of(),
+                Verdict.Trace.NO_LOOP);
+    }
+}

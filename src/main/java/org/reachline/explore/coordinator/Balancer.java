@@ -14,6 +14,7 @@ import org.reachline.explore.message.Seat;
 import org.reachline.schedule.Demand;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
+import org.reachline.shard.Stretches;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ final class Balancer {
     private static final int EXCESS_TO_SHRINK = 4;
 
     private static final double GROWTH_AT_ONCE = 1.5;
+    private static final double LEAST_GROWTH_OF_STRETCHES = 1.25;
     private static final double BALANCED_UTILISATION = 0.8;
     private static final double LEAST_GAIN = 1.15;
 
@@ -46,6 +48,7 @@ final class Balancer {
 
     private final Session session;
     private final long startNanos;
+    private final Optional<Stretches> stretches;
     private Order.Assign current;
     private long memoryBytes;
     private long wideNanos;
@@ -55,7 +58,8 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork) {
+    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Stretches> stretches) {
+        this.stretches = stretches;
         this.session = session;
         current = new Order.Assign(1, owners, map);
         peakPending = (double) pendingWork;
@@ -82,7 +86,9 @@ final class Balancer {
     }
 
     int usefulOwners() {
-        return session.space().usefulOwners((long) peakPending);
+        return stretches
+                .map(Stretches::usefulOwners)
+                .orElseGet(() -> session.space().usefulOwners((long) peakPending));
     }
 
     /**
@@ -90,7 +96,7 @@ final class Balancer {
      * for its memory. A chain does not spread for that, and goes to disk.
      */
     boolean needsAllMembers() {
-        return isLarge() && peakPending >= SpillPolicy.CHAIN_FRONTIER;
+        return isLarge() && (stretches.isPresent() || peakPending >= SpillPolicy.CHAIN_FRONTIER);
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
@@ -110,6 +116,10 @@ final class Balancer {
         List<Seat> owners = current.owners();
         if (!new HashSet<>(wanted).containsAll(owners)) {
             return true;
+        }
+        if (stretches.isPresent()) {
+            // Each new stretch begins with work that is done twice, and an even deal does not change.
+            return !moreJoining && wanted.size() >= LEAST_GROWTH_OF_STRETCHES * owners.size() && paidForPause();
         }
         if (wanted.size() > owners.size()) {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
@@ -140,6 +150,10 @@ final class Balancer {
         short[] present = new short[ShardMap.SHARDS];
         for (int shard = 0; shard < present.length; shard++) {
             present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
+        }
+        if (stretches.isPresent()) {
+            return Optional.of(new Order.Assign(
+                    current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present)));
         }
         double[] speeds = speeds(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);

@@ -126,6 +126,7 @@ public final class KeyTable {
                     ? FULLEST_PERCENT_IF_SMALL
                     : room >= memory.heldBytes() / 4 ? FULLEST_PERCENT : FULLEST_PERCENT_IF_SHORT;
             rebuild(FEWEST_SLOTS + 100L * keys / percent);
+            mostSize = Math.max(mostSize, keys);
         }
     }
 

@@ -97,7 +97,7 @@ public final class RunHistory {
                 .formatted(deadlineMillis / 1_000, reported.phase().word());
     }
 
-    /** Returns its demand for a group between these sizes, of which the least prevails. */
+    /** Returns its demand for a group between these sizes, of which the least prevails. It claims no lost group that was larger. */
     public Demand demand(String owner, boolean needed, int leastCores, int mostCores, long nowMillis) {
         Progress progress = known.usefulCores() <= mostCores
                 ? known
@@ -115,7 +115,7 @@ public final class RunHistory {
                 progress,
                 leastCores,
                 heldCores,
-                lostCores,
+                lostCores <= mostCores ? lostCores : 0,
                 nowMillis - stateSinceMillis,
                 nowMillis - steadySinceMillis);
     }

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.schedule.Estimate;
 import org.reachline.task.CheckOptions;
 
@@ -461,6 +462,22 @@ class SchedulingTest {
                 .forEach(other -> cluster.cuts.add(new Simulation.Link(other, cluster.nodes.get(5))));
         cluster.finish(HOUR_MILLIS);
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aGroupWhoseLinksFailAgainAndAgainIsHalved() {
+        Simulation cluster = Simulation.settled(16);
+        cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
+        cluster.time.pass(8_000);
+        for (int failure = 0; failure < 2; failure++) {
+            int attempts = cluster.attempts.size();
+            cluster.attempts.getLast().ending().complete(new TaskEnding.Interrupted("a link broke"));
+            while (cluster.attempts.size() == attempts) {
+                cluster.time.pass(100);
+            }
+        }
+        assertThat(cluster.attempts.get(1).spec.members()).hasSize(16);
+        assertThat(cluster.attempts.get(2).spec.members()).hasSize(8);
     }
 
     @Test

@@ -42,7 +42,10 @@ final class CountingPlan {
         census = new EdgeCensus(graph);
     }
 
-    /** Returns the sums of all of a group's visited states, by configuration. There are none unless it is complete. */
+    /**
+     * Returns the sums of all of a group's visited states, by configuration. There are none unless it is complete. Whoever
+     * takes them never goes through the group, so sums from after {@link #beginEnd} would hide its states at rest.
+     */
     Map<Integer, Tally> sumsOf(int group) {
         return isComplete(group) ? census.sumsOf(group) : Map.of();
     }

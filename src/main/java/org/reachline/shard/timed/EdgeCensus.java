@@ -14,9 +14,9 @@ import org.reachline.symbolic.StateSets;
 /**
  * Adds up the states and edges of each group of shards. One thread uses it at a time.
  *
- * <p>It is shown each visited state at most once, or takes it over in another owner's sums, and a group's sums begin anew when a marking leaves it. So a group is
- * <i>complete</i> just if it has counted as many states as the store holds. Whatever it was not shown during the search only
- * makes their group incomplete, and such a group is counted from the beginning at the end.
+ * <p>It is shown each visited state at most once, or takes it over in another owner's sums. A group's sums begin anew when a
+ * marking leaves it. So a group is <i>complete</i> just if it has counted as many states as the store holds. States that it
+ * was not shown during the search only make their group incomplete, and such a group is counted from the beginning at the end.
  */
 final class EdgeCensus {
     private final SetGraph graph;

@@ -4,20 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.shard.timed.Owners.deliverAll;
 import static org.reachline.shard.timed.Owners.takeTurn;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.markings.MarkingDiagram;
+import org.reachline.markings.MarkingDiagram.Kind;
+import org.reachline.markings.MarkingSet;
+import org.reachline.model.Formula;
 import org.reachline.shard.Portions;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
+import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -25,6 +37,7 @@ class HandoverTest {
     private static final Task LOOP = Task.of(Models.parse(Models.PALLET_LOOP));
     private static final Share EXPECTED =
             PlainExplorer.explore(LOOP, 1_000_000).shares().getFirst();
+    private static final ClockSetSpace LOOP_SPACE = new ClockSetSpace(LOOP, new Portions(1 << 11, 1 << 8));
     private static final int OWNERS = 3;
 
     /** The owners that restore a checkpoint never see the steps that fired only before it. */
@@ -32,7 +45,7 @@ class HandoverTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void countsStayExactThroughMovesAndCheckpointsOfWholeAndDividedGroups(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        List<Shards> owners = newOwners(deal(random, 0.1));
+        List<Shards> owners = newOwners(LOOP_SPACE, deal(random, 0.1));
         owners.getFirst().addEntries();
         deliverAll(owners);
         for (boolean going = true; going; ) {
@@ -43,7 +56,7 @@ class HandoverTest {
             if (random.nextBoolean()) {
                 move(owners, map);
             } else {
-                owners = restored(owners, map, random);
+                owners = restored(LOOP_SPACE, owners, map, random);
             }
         }
         assertThat(shareOf(owners)).isEqualTo(EXPECTED);
@@ -52,19 +65,72 @@ class HandoverTest {
     @Test
     void groupsThatStayWholeAreNotCountedAgain() {
         SplittableRandom random = new SplittableRandom(1);
-        List<Shards> owners = newOwners(deal(random, 0));
+        List<Shards> owners = newOwners(LOOP_SPACE, deal(random, 0));
         owners.getFirst().addEntries();
         deliverAll(owners);
         while (takeTurn(owners)) {}
         assertThat(shareOf(owners)).isEqualTo(EXPECTED);
-        List<Shards> whole = restored(owners, deal(random, 0), random);
+        List<Shards> whole = restored(LOOP_SPACE, owners, deal(random, 0), random);
         move(whole, deal(random, 0));
-        List<Shards> divided = restored(whole, deal(random, 1), random);
+        List<Shards> divided = restored(LOOP_SPACE, whole, deal(random, 1), random);
 
         assertThat(whole).allMatch(owner -> owner.countSome().isPresent());
         assertThat(divided).noneMatch(owner -> owner.countSome().isPresent());
         assertThat(shareOf(whole)).isEqualTo(EXPECTED);
         assertThat(shareOf(divided)).isEqualTo(EXPECTED);
+    }
+
+    /** A group that arrives with its sums is not gone through at the end, where these are found. */
+    @Test
+    void noStandstillOrMarkingAtRestIsHiddenBySumsThatMoved() {
+        int atRest = 0;
+        for (long seed = 0; seed < Integer.getInteger("reachline.seeds", 60); seed++) {
+            Task task = DenseModels.sampleOfWholeLanguage(seed).task();
+            Findings calm = search(task, new SplittableRandom(seed), false);
+            assertThat(search(task, new SplittableRandom(seed), true))
+                    .as("seed %d", seed)
+                    .isEqualTo(calm);
+            atRest += calm.listed.keySet().stream().anyMatch(list -> list.contains(Kind.AT_REST)) ? 1 : 0;
+        }
+        assertThat(atRest).isGreaterThanOrEqualTo(10);
+    }
+
+    /** @param listed by configuration and kind, the size of the diagrams */
+    private record Findings(Set<Goal> goals, Map<List<Object>, BigInteger> listed, long edges) {}
+
+    private static Findings search(Task task, SplittableRandom random, boolean disturbed) {
+        ClockSetSpace space = new ClockSetSpace(task, new Portions(1, 1 << 6));
+        Set<Goal> goals = new HashSet<>();
+        Consumer<Shards> hear = owner -> owner.takeSightings().forEach(sighting -> goals.add(sighting.goal()));
+        List<Shards> owners = newOwners(space, deal(random, 0));
+        owners.getFirst().addEntries();
+        deliverAll(owners);
+        for (boolean going = true; going; ) {
+            going = takeTurn(owners);
+            owners.forEach(hear);
+            if (disturbed && (!going || random.nextInt(4) == 0)) {
+                owners = restored(space, owners, deal(random, 0.1), random);
+                move(owners, deal(random, 0.1));
+            }
+        }
+        owners.forEach(owner -> owner.listWhileCounting(Long.MAX_VALUE, 1 << 20));
+        long edges = Owners.tally(owners).edges();
+        owners.forEach(hear);
+        Map<List<Object>, BigInteger> listed = new HashMap<>();
+        for (Shards owner : owners) {
+            for (MarkingDiagram diagram : owner.markingLists().orElseThrow()) {
+                int places = task.model()
+                        .configurations()
+                        .get(diagram.configuration())
+                        .places()
+                        .size();
+                listed.merge(
+                        List.of(diagram.configuration(), diagram.kind()),
+                        new MarkingSet(diagram, IntStream.range(0, places).toArray()).count(new Formula.And(List.of())),
+                        BigInteger::add);
+            }
+        }
+        return new Findings(goals, listed, edges);
     }
 
     /** Gives each group to one owner, or by some chance each of its shards to any. */
@@ -81,8 +147,7 @@ class HandoverTest {
         return new ShardMap(new byte[0], owners);
     }
 
-    private static List<Shards> newOwners(ShardMap map) {
-        ClockSetSpace space = new ClockSetSpace(LOOP, new Portions(1 << 11, 1 << 8));
+    private static List<Shards> newOwners(ClockSetSpace space, ShardMap map) {
         List<Shards> owners = IntStream.range(0, OWNERS)
                 .<Shards>mapToObj(self -> space.newShards(new byte[0], new MemoryPool(256 << 20), self))
                 .toList();
@@ -96,11 +161,12 @@ class HandoverTest {
     }
 
     /** Any owner reads any file, in any order. */
-    private static List<Shards> restored(List<Shards> saving, ShardMap map, SplittableRandom random) {
+    private static List<Shards> restored(
+            ClockSetSpace space, List<Shards> saving, ShardMap map, SplittableRandom random) {
         List<byte[]> files = new ArrayList<>();
         saving.forEach(owner -> owner.snapshot().forEachRemaining(files::add));
         Collections.shuffle(files, random);
-        List<Shards> owners = newOwners(map);
+        List<Shards> owners = newOwners(space, map);
         files.forEach(file -> owners.get(random.nextInt(OWNERS)).absorb(file));
         deliverAll(owners);
         return owners;

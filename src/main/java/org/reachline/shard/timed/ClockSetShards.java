@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
 import org.reachline.markings.MarkingDiagram;
+import org.reachline.model.State;
 import org.reachline.shard.BackwardShards;
 import org.reachline.shard.BitCensus;
 import org.reachline.shard.MemoryShards;
@@ -43,11 +45,12 @@ final class ClockSetShards implements MemoryShards {
     private static final double GARBAGE_TO_ASK = 1.5;
     private static final double GARBAGE_TO_GO_ALONE = 6;
 
+    final SetGraph graph;
+    final MarkingStore store;
+    private final List<State> seeds;
     private final Portions portions;
     private final MemoryAccount memory;
-    private final SetGraph graph;
     private final ClockSets diagrams;
-    private final MarkingStore store;
     private final Router router;
     private final StateSets sources;
     private final Moves moves;
@@ -61,11 +64,19 @@ final class ClockSetShards implements MemoryShards {
     private final ClockSets.Roots roots;
     private int atOnce = 1;
     private boolean inRounds;
+    private List<State> unsown = List.of();
     private @Nullable StoreCursor uncounted;
     private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
-    ClockSetShards(MarkingCodec codec, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
+    ClockSetShards(
+            MarkingCodec codec,
+            List<State> seeds,
+            GrowthWatch growth,
+            MemoryAccount memory,
+            long seed,
+            Portions portions) {
+        this.seeds = seeds;
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
@@ -89,6 +100,14 @@ final class ClockSetShards implements MemoryShards {
         inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
+        int[] owners = seeds.stream()
+                .mapToInt(seed -> map.owners()[store.shardOf(graph.codec().pack(seed))])
+                .toArray();
+        // Each further seed within a stretch would only have the states after it searched once more.
+        unsown = IntStream.range(1, owners.length)
+                .filter(index -> owners[index] == self && owners[index - 1] != self)
+                .mapToObj(seeds::get)
+                .toList();
     }
 
     @Override
@@ -108,6 +127,11 @@ final class ClockSetShards implements MemoryShards {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
 
+    /** The state is reachable, and fits the codec. */
+    void add(State state) {
+        graph.give(state, router::route);
+    }
+
     @Override
     public void absorb(byte[] batch) {
         collectIfDue();
@@ -116,6 +140,9 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean expand() {
+        // By now all the markings that were moved or restored have arrived.
+        unsown.forEach(this::add);
+        unsown = List.of();
         boolean any = store.frontier.hasNext();
         for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
             collectIfDue();

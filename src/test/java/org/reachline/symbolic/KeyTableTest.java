@@ -21,9 +21,7 @@ class KeyTableTest {
             table.reserve(keys);
             int[] words = {key, 0};
             table.add(table.find(words, 0), words, 0, 1);
-            assertThat(table.cells == reserved)
-                    .as("the same cells at key %d", key)
-                    .isTrue();
+            assertThat(table.cells).isSameAs(reserved);
         }
     }
 }

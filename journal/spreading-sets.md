@@ -114,6 +114,10 @@ No one of these is large, and no setting moved the sum. One run each, against 38
 | Moves 0.15 of the search's age apart, for 0.4, and owners down to a quarter of the mean speed | 39 |
 | Moves 0.8 of it apart | 38 |
 
+A loop of 1.2e10 states on 58 machines gave the same lesson. It took 62 and 72 s as it is, 67 s with moves 0.15 of its age apart, 68 s with two hops
+for three, and 72 s with both. Right after a move, the busiest owner still had 1.3 to 1.5 times the mean time: a group's part of the work changes faster than it
+can be measured. About 900 of its 1,450 rounds are nearly empty, and take 10 s. Running those freely was not tried, since states that get ahead stay ahead.
+
 ## Two searches on each node
 
 An owner waits for over half of its time, so I expected a second search on the same core to be nearly free. Two node processes on each of

@@ -20,7 +20,9 @@ final class Reachability {
         entered = task.holdEach(task::start);
         moments = task.holdEach(_ -> Forest.EMPTY);
         states = task.holdEach(_ -> Forest.EMPTY);
-        closures = task.modes.stream().map(mode -> new TimeSaturation(forest, mode.saturation())).toList();
+        closures = task.modes.stream()
+                .map(mode -> new TimeSaturation(forest, mode.saturation()))
+                .toList();
     }
 
     int entered(Mode mode) {

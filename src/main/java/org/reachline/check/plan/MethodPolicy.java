@@ -68,6 +68,8 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     /** A search that would get less than this is not worth starting. */
     private static final long LEAST_SEARCH_MILLIS = 200;
 
+    private static final long LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN = 1_000;
+
     /** A search starts slowly, so it is credited with this much time at a typical speed. The credit fades as it runs. */
     private static final double PRIOR_MILLIS = 1_000;
 
@@ -127,11 +129,15 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
         return cores > 1 || compositionLeads(standing) || standing.composedMillis() < shareMillis;
     }
 
-    /** A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. */
+    /**
+     * A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. Once all
+     * states are known, starting it would cost more than the rest of most compositions.
+     */
     boolean maySearch(Standing standing, int cores) {
         boolean behind = cores > 1 ? compositionLeadsGroups(standing) : compositionLeads(standing);
         double shareMillis = SEARCH_SHARE * (standing.composedMillis() - millisAlone());
-        return !behind || shareMillis > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
+        long leastMillis = standing.allKnown() ? LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN : LEAST_SEARCH_MILLIS;
+        return !behind || shareMillis > Math.max(leastMillis, standing.searchedMillis());
     }
 
     /** Returns how much of the time before its first state is not held against a composition. */

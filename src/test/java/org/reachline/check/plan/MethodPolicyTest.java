@@ -121,6 +121,16 @@ final class MethodPolicyTest {
     }
 
     @Test
+    void noSearchStartsJustBeforeACompositionEnds() {
+        MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
+
+        assertThat(policy.maySearch(new Standing(4_000, 200_000_000, true, 0, 0), 1))
+                .isFalse();
+        assertThat(policy.maySearch(new Standing(6_000, 200_000_000, true, 0, 0), 1))
+                .isTrue();
+    }
+
+    @Test
     void aSearchIsTriedEvenBehindACompositionThatIsFarAhead() {
         MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
 

@@ -22,7 +22,7 @@ import org.reachline.task.MemoryAccount;
  * <p>It expands a state only if its marking was visited before and it has a successor. So whoever looks for goals in the
  * sets that it leaves unexpanded misses none. Work is counted as in {@link org.reachline.clocks.ClockSets#work}.
  */
-public final class SingleStateSearch implements AutoCloseable {
+public final class SingleStateSearch {
     /** It holds no more than this for each unit of its work. */
     public static final int BYTES_PER_WORK = 4;
 
@@ -38,7 +38,6 @@ public final class SingleStateSearch implements AutoCloseable {
     private final MarkingCodec codec;
     private final Successors successors;
     private final SingleStates singles;
-    private final MemoryAccount memory;
     private final long mostWork;
     /** A key is the tokens and then the configuration. The field counts from 1 among {@link #markings}. */
     private final RecordTable markingNumbers;
@@ -74,11 +73,10 @@ public final class SingleStateSearch implements AutoCloseable {
         }
     }
 
-    /** Closing it closes the account. */
+    /** It gives no memory back, so the account should be its own. */
     public SingleStateSearch(SetGraph graph, Successors successors, MemoryAccount memory, long mostWork) {
         this.graph = graph;
         this.successors = successors;
-        this.memory = memory;
         this.mostWork = mostWork;
         codec = graph.codec();
         singles = new SingleStates(graph.sets());
@@ -231,10 +229,5 @@ public final class SingleStateSearch implements AutoCloseable {
 
     private long clockOf(int id, int clock) {
         return Integer.toUnsignedLong(states.keyWord(id, clock + 1));
-    }
-
-    @Override
-    public void close() {
-        memory.close();
     }
 }

@@ -85,8 +85,9 @@ class SingleStateSearchTest {
 
         void expand(StateSets source) {
             Successors successors = new Successors(graph.codec().nets());
-            try (SingleStateSearch search =
-                    new SingleStateSearch(graph, successors, memory.newAccount(), 100 << random.nextInt(10))) {
+            try (MemoryAccount borrowed = memory.newAccount()) {
+                SingleStateSearch search =
+                        new SingleStateSearch(graph, successors, borrowed, 100 << random.nextInt(10));
                 if (!search.startFrom(source)) {
                     Moves moves = graph.newMoves();
                     graph.findMoves(source, moves);

@@ -93,7 +93,8 @@ final class ThinSets {
         long limit = Math.min(
                 Math.min(wanted, MOST_WORK_OF_A_SEARCH), memory.roomBytes() / (4 * SingleStateSearch.BYTES_PER_WORK));
         long start = diagrams.work();
-        try (SingleStateSearch running = new SingleStateSearch(graph, successors, memory.newAccount(), limit)) {
+        try (MemoryAccount borrowed = memory.newAccount()) {
+            SingleStateSearch running = new SingleStateSearch(graph, successors, borrowed, limit);
             search = running;
             do {
                 visitSome.run();

@@ -27,6 +27,8 @@ public final class Net {
     private final Precedence forcing;
     private final int[] causalOrder;
     private final int[] causalRanks;
+    private final int[] firstPlaces;
+    private final int[] firstWeights;
 
     /** A transition's lists as arrays. */
     record Arcs(
@@ -83,6 +85,14 @@ public final class Net {
         forcing = Precedence.of(configuration.transitions(), Transition::triggers);
         causalOrder = forcing.order();
         causalRanks = Orders.positions(causalOrder);
+        firstPlaces = new int[arcs.length];
+        firstWeights = new int[arcs.length];
+        for (int index = 0; index < arcs.length; index++) {
+            if (arcs[index].takes().length > 0) {
+                firstPlaces[index] = arcs[index].takes()[0].place();
+                firstWeights[index] = arcs[index].takes()[0].weight();
+            }
+        }
     }
 
     public Configuration configuration() {
@@ -195,6 +205,16 @@ public final class Net {
 
     Arcs arcs(int transition) {
         return arcs[transition];
+    }
+
+    /** Returns the place of a transition's first input arc, without a look at its objects. */
+    int firstPlace(int transition) {
+        return firstPlaces[transition];
+    }
+
+    /** Returns that arc's weight, or 0 if the transition takes nothing. */
+    int firstWeight(int transition) {
+        return firstWeights[transition];
     }
 
     int[] followers(int transition) {

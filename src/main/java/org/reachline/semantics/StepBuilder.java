@@ -115,9 +115,14 @@ final class StepBuilder {
         }
     }
 
+    /** An event into a large automaton has hundreds of followers, and their first arcs rule out all but one. */
     private void awaitFollowers(int transition) {
         for (int follower : net.followers(transition)) {
-            pendingRanks.set(net.causalRank(follower));
+            int place = net.firstPlace(follower);
+            int weight = net.firstWeight(follower);
+            if (weight == 0 || holds(place, taken[place] + weight)) {
+                pendingRanks.set(net.causalRank(follower));
+            }
         }
     }
 

@@ -3,15 +3,21 @@ package org.reachline.check.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Job;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.compose.Composer;
 import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Goal;
@@ -22,7 +28,7 @@ import org.reachline.task.Witness;
 import org.reachline.testing.Models;
 import org.reachline.warning.Warning;
 
-/** What a job makes of an answer that lacks its time locks, as when the states went to disk. */
+/** What a job makes of an answer that lacks its time locks, as when the states went to disk, and when it asks for none. */
 final class TimeLocksTest {
     private static final String WAY_OUT =
             "place rest  transition leave : b -> rest  transition back : rest[9, inf] -> a";
@@ -47,6 +53,25 @@ final class TimeLocksTest {
         assertThat(large.warnings()).extracting(Warning::kind).contains(Warning.Kind.TIME_LOCK_UNDECIDED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', 2", "allow no_time_lock in Night, 1", "allow no_time_lock, 0"})
+    void noTaskSeeksTheTimeLocksThatAModelAllows(String allowance, int seeking) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Lamp(time) { place lit = 1  transition flash : lit[time, inf] -> lit  transition hum : lit -> lit }
+                configuration Day { instance lamp : Lamp(2) }
+                configuration Night { instance lamp : Lamp(3) }
+                initial Day
+                switch dusk : Day -> Night
+                """ + allowance));
+        List<Task> tasks = new ArrayList<>();
+        run(parsed, task -> {
+            tasks.add(task);
+            return withoutTimeLocks(task);
+        });
+
+        assertThat(tasks).hasSize(2).filteredOn(Task::seeksTimeLock).hasSize(seeking);
+    }
+
     private static Result.Complete check(String wayOut, int lamps) {
         String text = """
                 module Lamp { place dark = 1, lit  anytime transition light : dark -> lit }
@@ -59,10 +84,14 @@ final class TimeLocksTest {
                         IntStream.range(0, lamps)
                                 .mapToObj("instance l%d : Lamp "::formatted)
                                 .collect(Collectors.joining()));
-        ScriptedRunner runner = new ScriptedRunner(0, TimeLocksTest::withoutTimeLocks);
+        return run(ModelReader.parse(Models.sources(text)), TimeLocksTest::withoutTimeLocks);
+    }
+
+    private static Result.Complete run(ParsedModel parsed, Function<Task, Outcome> engine) {
+        ScriptedRunner runner = new ScriptedRunner(0, engine);
         Job job = JobDriver.start(
                 JobLabel.of("model", "job", Duration.ZERO),
-                ModelReader.parse(Models.sources(text)),
+                parsed,
                 CheckOptions.DEFAULT,
                 runner,
                 Runnable::run,

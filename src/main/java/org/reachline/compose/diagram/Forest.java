@@ -19,11 +19,12 @@ public final class Forest {
     public static final int UNIT = 1;
 
     private static final int GARBAGE_RATIO = 4;
+    private static final double CRAMPED_GARBAGE_RATIO = 1.25;
     private static final int CHECKS_PER_TIDY = 32;
 
     public final Meter meter;
     final ResultCache cache;
-    Nodes nodes;
+    final Nodes nodes;
 
     private final long tidyBytes;
     private final int union;
@@ -127,6 +128,34 @@ public final class Forest {
         return right == EMPTY ? left : filter(difference, left, right);
     }
 
+    /** Returns the union of two sets and what the second adds to the first, packed for {@link #whole} and {@link #added}. */
+    long absorb(int known, int more) {
+        if (known == more || more == EMPTY) {
+            return pair(known, EMPTY);
+        }
+        if (known == EMPTY) {
+            return pair(more, more);
+        }
+        long result = cache.getPair(known, more);
+        if (result == ResultCache.MISSING) {
+            result = absorbEdges(known, more);
+            cache.putPair(known, more, result);
+        }
+        return result;
+    }
+
+    static long pair(int whole, int added) {
+        return (long) whole << Integer.SIZE | added;
+    }
+
+    static int whole(long absorbed) {
+        return (int) (absorbed >>> Integer.SIZE);
+    }
+
+    static int added(long absorbed) {
+        return (int) absorbed;
+    }
+
     /** Drops the sets that no root holds, if that is worth the time. */
     public void tidy() {
         long bytes = nodes.usedBytes();
@@ -134,13 +163,9 @@ public final class Forest {
             return;
         }
         nextTidyBytes = bytes + tidyBytes / CHECKS_PER_TIDY;
-        boolean cramped = bytes > 2 * liveBytes && 4 * bytes > meter.headroom();
+        boolean cramped = bytes > CRAMPED_GARBAGE_RATIO * liveBytes && bytes > meter.headroom();
         if (cramped || bytes > Math.max(tidyBytes, GARBAGE_RATIO * liveBytes)) {
-            Nodes old = nodes;
-            nodes = new Nodes(meter);
-            roots.forEach(root -> root.set(rescue(old, root.get())));
-            unfinished().forEach(builder -> builder.replaceAll(child -> rescue(old, child)));
-            old.free();
+            collect();
             cache.clear();
             liveBytes = nodes.usedBytes();
             nextTidyBytes = liveBytes;
@@ -155,7 +180,7 @@ public final class Forest {
         } catch (Meter.WorkLimitReached _) {
             unfinished().forEach(NodeBuilder::clear);
             openBuilders = 0;
-            stack.clear();
+            stack.drop(0);
         } finally {
             meter.limitWork(Long.MAX_VALUE);
         }
@@ -209,11 +234,50 @@ public final class Forest {
             }
             top = stack.put(top, Math.min(leftValue, rightValue), child);
         }
-        // Near a fixed point most unions add nothing, and comparing is cheaper than a look-up among all nodes.
-        int result = stack.popIfEqual(base, top, nodes, left)
-                ? left
-                : stack.popIfEqual(base, top, nodes, right) ? right : stack.pop(base, top, nodes);
+        // Near a fixed point most unions add nothing.
+        int result = stack.popIfEqual(base, top, nodes, left) ? left : pop(base, top, right);
         return cache.put(union, left, right, result);
+    }
+
+    private long absorbEdges(int known, int more) {
+        Nodes all = nodes;
+        int edge = Nodes.first(known);
+        int end = all.end(known);
+        meter.spend(all.width(known) + all.width(more));
+        int wholeBase = stack.push(all.width(known) + all.width(more));
+        int addedBase = stack.push(all.width(more));
+        int wholeTop = wholeBase;
+        int addedTop = addedBase;
+        for (int moreEdge = Nodes.first(more), moreEnd = all.end(more); moreEdge < moreEnd; moreEdge += 2) {
+            int value = all.value(moreEdge);
+            for (; edge < end && all.value(edge) < value; edge += 2) {
+                wholeTop = stack.put(wholeTop, all.value(edge), all.child(edge));
+            }
+            int child = EMPTY;
+            if (edge < end && all.value(edge) == value) {
+                child = all.child(edge);
+                edge += 2;
+            }
+            long grown = absorb(child, all.child(moreEdge));
+            wholeTop = stack.put(wholeTop, value, whole(grown));
+            if (added(grown) != EMPTY) {
+                addedTop = stack.put(addedTop, value, added(grown));
+            }
+        }
+        if (addedTop == addedBase) {
+            stack.drop(wholeBase);
+            return pair(known, EMPTY);
+        }
+        for (; edge < end; edge += 2) {
+            wholeTop = stack.put(wholeTop, all.value(edge), all.child(edge));
+        }
+        int added = pop(addedBase, addedTop, more);
+        return pair(pop(wholeBase, wholeTop, more), added);
+    }
+
+    /** Makes the node of the topmost edges. Comparing them with a likely node is cheaper than a look-up among all nodes. */
+    private int pop(int base, int top, int likely) {
+        return stack.popIfEqual(base, top, nodes, likely) ? likely : stack.pop(base, top, nodes);
     }
 
     private int filter(int operation, int left, int right) {
@@ -240,24 +304,17 @@ public final class Forest {
                 top = stack.put(top, value, child);
             }
         }
-        return cache.put(operation, left, right, stack.pop(base, top, nodes));
+        return cache.put(operation, left, right, pop(base, top, left));
     }
 
-    private int rescue(Nodes old, int node) {
-        if (node <= UNIT) {
-            return node;
+    private void collect() {
+        try (Survivors survivors = nodes.newSurvivors()) {
+            roots.forEach(root -> survivors.mark(root.get()));
+            unfinished().forEach(builder -> builder.children().forEach(survivors::mark));
+            survivors.seal();
+            nodes.compact(survivors);
+            roots.forEach(root -> root.set(survivors.offsetOf(root.get())));
+            unfinished().forEach(builder -> builder.replaceAll(survivors::offsetOf));
         }
-        if (old.width(node) < 0) {
-            return -old.width(node);
-        }
-        meter.upkeep(old.width(node));
-        int base = stack.push(old.width(node));
-        int top = base;
-        for (int edge = Nodes.first(node), end = old.end(node); edge < end; edge += 2) {
-            top = stack.put(top, old.value(edge), rescue(old, old.child(edge)));
-        }
-        int copy = stack.pop(base, top, nodes);
-        old.forward(node, copy);
-        return copy;
     }
 }

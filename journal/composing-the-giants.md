@@ -60,7 +60,8 @@ That lead shrinks. Moments found by the winner, over those of the usual order:
 
 The last row ended slower in the winner's order, so the margin was raised from 1.25 to 2. One of the three still misleads it.
 A line that is the wrong way up is missed altogether, and keeps its own trial. A knockout at a work of 24 doubled the time of
-`transfer_8` and `plc_7`, so it comes at 72, or first where the planner knows the task to be long.
+`transfer_8` and `plc_7`,
+and one at 72 added up to a quarter to `line/s6-c40` and `festo/faults`. So it comes at 288, or first where the planner knows the task to be long.
 
 A bottling line's counters have no common factor. Its 241 labels and 1,200 bottles make 289,200 steps one after another, and each needs
 a union as large as its new part. No order changes that.

@@ -32,9 +32,9 @@ final class Contest {
     private static final int PLACES_EARLIER = 8;
 
     private static final int COMPONENTS_INTERVAL_GROWTH = 8;
-    private static final int UPSIDE_DOWN_HANDICAP = 4;
-    private static final int KNOCKOUT_LATER = 3;
-    private static final int KNOCKOUT_HANDICAP = 8;
+    private static final int FIRST_UPSIDE_DOWN_HANDICAP = 4;
+    private static final int KNOCKOUT_LATER = 12;
+    private static final int COMPONENTS_HANDICAP = 8;
 
     private final TimeScale scale;
     private final Task task;
@@ -137,15 +137,17 @@ final class Contest {
         // Which layouts there are shows only once one has been built.
         challenge(new Standings.Trial(favourite, 0));
         if (!layouts.byPlaces() && known.isEmpty()) {
-            favourite = knockOut(nextKnockout);
+            favourite = knockOut(workshop.tuning().challengeWork() * COMPONENTS_HANDICAP);
         }
     }
 
     private int leaderOfComponents(long work) {
         if (work >= nextChallenge) {
             nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
+            long trial = Math.max(
+                    workshop.tuning().challengeWork() / FIRST_UPSIDE_DOWN_HANDICAP, work / COMPONENTS_HANDICAP);
             // The right way up may show few states until just before its end, which a knockout would miss.
-            challenge(new Standings.Trial(favourite == 1 ? 0 : 1, work / UPSIDE_DOWN_HANDICAP));
+            challenge(new Standings.Trial(favourite == 1 ? 0 : 1, trial));
         }
         return work >= nextKnockout ? knockOut(work) : favourite;
     }
@@ -156,7 +158,7 @@ final class Contest {
                 .filter(layout -> layout != favourite)
                 .boxed()
                 .toList();
-        long allTrials = Math.max(workshop.tuning().challengeWork(), work / KNOCKOUT_HANDICAP);
+        long allTrials = Math.max(workshop.tuning().challengeWork(), work / COMPONENTS_HANDICAP);
         return Knockout.winner(favourite, challengers, allTrials, (layout, most) -> {
             challenge(new Standings.Trial(layout, most));
             return standings.states(layout).doubleValue();

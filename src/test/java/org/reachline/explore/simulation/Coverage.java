@@ -35,6 +35,8 @@ final class Coverage {
         MOVED_IN_ROUNDS,
         SAVED_IN_ROUNDS,
         WIDENED_TIMED,
+        MOVED_STRETCHES,
+        RESUMED_STRETCHES,
         USED_GRID,
         WITHHELD_CREDIT,
         LOST_A_FILE,
@@ -63,6 +65,7 @@ final class Coverage {
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
     private final Set<Long> inRounds = new HashSet<>();
+    private final Set<Long> inStretches = new HashSet<>();
     private final Set<Long> judging = new HashSet<>();
     private final Map<Long, Order.Assign> assignments = new HashMap<>();
 
@@ -111,6 +114,12 @@ final class Coverage {
             if (join.spill() != null) {
                 spilling.add(envelope.attempt());
             }
+            if (world.space.stretches(join.encoding()).isPresent()) {
+                inStretches.add(envelope.attempt());
+            }
+        } else if (inStretches.contains(envelope.attempt())) {
+            note(Feature.RESUMED_STRETCHES, order instanceof Order.Load);
+            note(Feature.MOVED_STRETCHES, order instanceof Order.Assign assign && assign.epoch() > 1);
         } else if (inRounds.contains(envelope.attempt()) && !spilling.contains(envelope.attempt())) {
             note(Feature.SAVED_IN_ROUNDS, order instanceof Order.Save);
             note(Feature.MOVED_IN_ROUNDS, order instanceof Order.Assign assign && assign.epoch() > 1);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
@@ -91,6 +92,33 @@ class SimulationTest {
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.WIDENED_TIMED)).isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void aDeepGraphIsSearchedInStretchesWhateverFails() {
+        Task task = Task.of(Models.parse("""
+                module Line {
+                  place filling = 1, full, labels = 23, table, open = 1, placing, count
+                  transition fill : filling[1, 2] -> full
+                  transition release : full + labels -> filling + table when table < 2
+                  transition splice : -> 23 * labels when not labels
+                  transition pick : open + table -> placing when count < 40
+                  transition placed : placing[1, 2] -> open + count
+                  transition close : 40 * count -> }
+                configuration Plant {
+                  instance line : Line
+                  invariant far : not (line.labels == 20 and line.count == 9) }
+                """));
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        assertThat(LongStream.range(0, 48)
+                        .parallel()
+                        // Packed states get no stretches, and would be spread over slow links for hours.
+                        .filter(seed -> new Simulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
+                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, 0), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(reached.count(Coverage.Feature.MOVED_STRETCHES)).as("%s", reached).isGreaterThanOrEqualTo(4);
+        assertThat(reached.count(Coverage.Feature.RESUMED_STRETCHES)).as("%s", reached).isGreaterThanOrEqualTo(2);
     }
 
     @Test

@@ -11,6 +11,8 @@ import org.reachline.shard.MemoryShards;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
+import org.reachline.shard.Scout;
+import org.reachline.shard.Stretches;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
 import org.reachline.shard.packed.PackedSpace;
@@ -67,6 +69,17 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool memory, long seed) {
         return DemandingShards.of(real.newShards(encoding, memory, seed), memory, bytesPerState);
+    }
+
+    /** Smaller portions would make its walks too short to tell anything. */
+    @Override
+    public Optional<Scout> scout(byte[] encoding, MemoryPool memory) {
+        return real instanceof ClockSetSpace ? new ClockSetSpace(task(), new Portions(128, 128)).scout(encoding, memory) : Optional.empty();
+    }
+
+    @Override
+    public Optional<Stretches> stretches(byte[] encoding) {
+        return real.stretches(encoding);
     }
 
     @Override

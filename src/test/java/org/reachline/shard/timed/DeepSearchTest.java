@@ -21,12 +21,12 @@ import org.reachline.task.Task;
 import org.reachline.testing.Models;
 
 /** Lines whose counters make a long cycle, searched from seeds and in regions, against the search without those. */
-public class DeepSearchTest {
+class DeepSearchTest {
     private static final Portions PORTIONS = new Portions(1 << 10, 1 << 12);
     private static final byte[] PLAIN = {};
 
     /** Labels come in rolls of 101, and bottles leave in pallets of 300. */
-    public static Task line(String more) {
+    private static Task line(String more) {
         return Task.of(Models.parse("""
                 module Line {
                   place filling = 1, full, labels = 101, mounted = 1, splicing, table, open = 1, placing, count, closing

@@ -47,6 +47,7 @@ Modulo 2^32, the rare steps of both the roll and the pallet must leave a region.
 - Bits of the marking that seldom flip give about a hundred regions, each left after 200 steps. That is about what a seed's sets take to fill.
 - Admitting new markings at once within a region made nine times as many words of diagrams, and doubled the time.
 - How often a move occurs among the stored markings says little of how far apart it is along the cycle. The walk's counts do.
+- New owners first took the ends of the stretches, searched or not. A group that grew from 2 to 12 paused for 19 s, two seconds before its end. Now only groups with few markings move.
 - A new start that counted its states from 0 looked to the planner like a search that finds nothing. It stood still for 86 s behind composition.
 - The giant's table overflows after 8,000 steps, also in its degraded mode. I blamed a goal sighted far along the cycle for the missing trace, but the sighting made little difference.
   The table fills only in the normal mode, whose markings counted as far from the goal. That search had no path after 50 s and 2.4 GB. Comparing the places that
@@ -56,6 +57,5 @@ Modulo 2^32, the rare steps of both the roll and the pallet must leave a region.
 
 - The scout takes one core for 1.5 to 3 s.
 - A line that skips labels has no single cycle. Its walk soon meets itself, so it asks for 4 to 9 owners where it could use more.
-- A new owner takes the end of a stretch whether or not that has been searched, so late growth gains little.
 - The group keeps its size to the end, even if only one owner still has work.
 - To show that a goal lies too deep for a trace takes longer than the count: 60 s against 12 s on a smaller press.

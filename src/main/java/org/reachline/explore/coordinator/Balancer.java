@@ -13,6 +13,7 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.schedule.Demand;
 import org.reachline.shard.Division;
+import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Stretches;
 import org.slf4j.Logger;
@@ -115,7 +116,8 @@ final class Balancer {
     boolean wantsSurvey(List<Seat> wanted, long busyNanos, boolean moreJoining) {
         List<Seat> owners = current.owners();
         if (!new HashSet<>(wanted).containsAll(owners)) {
-            return true;
+            // A stretch that must move goes best to a newcomer. Handing it out first would delay their turn by a long pause.
+            return stretches.isEmpty() || !moreJoining;
         }
         if (stretches.isPresent()) {
             // Each new stretch begins with work that is done twice, and an even deal does not change.
@@ -143,17 +145,20 @@ final class Balancer {
         if (owners.size() == 1) {
             return Optional.of(new Order.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
         }
-        Division division = session.space()
-                .divide(surveys.stream().map(Note.Surveyed::sample).toList(), owners.size(), map.function());
-        boolean sameShards = Arrays.equals(division.function(), map.function());
+        List<Sample> samples = surveys.stream().map(Note.Surveyed::sample).toList();
         int[] newIndexes = current.owners().stream().mapToInt(owners::indexOf).toArray();
         short[] present = new short[ShardMap.SHARDS];
         for (int shard = 0; shard < present.length; shard++) {
-            present[shard] = sameShards ? (short) newIndexes[map.owners()[shard]] : ShardDealer.NOBODY;
+            present[shard] = (short) newIndexes[map.owners()[shard]];
         }
         if (stretches.isPresent()) {
             return Optional.of(new Order.Assign(
-                    current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present)));
+                    current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
+        }
+        Division division = session.space().divide(samples, owners.size(), map.function());
+        boolean sameShards = Arrays.equals(division.function(), map.function());
+        if (!sameShards) {
+            Arrays.fill(present, ShardDealer.NOBODY);
         }
         double[] speeds = speeds(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);

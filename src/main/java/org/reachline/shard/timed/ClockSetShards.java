@@ -19,6 +19,8 @@ import org.reachline.shard.Sample;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Sighting;
 import org.reachline.shard.SliceTree;
+import org.reachline.shard.Stretches;
+import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
@@ -44,6 +46,9 @@ final class ClockSetShards implements MemoryShards {
     private static final double GARBAGE_TO_JOIN = 0.4;
     private static final double GARBAGE_TO_ASK = 1.5;
     private static final double GARBAGE_TO_GO_ALONE = 6;
+
+    /** A group of regions with this many markings for each unit of a portion stays where it is. Moving it would take about as long as finding it. */
+    private static final int HEAVY_GROUP_PER_PORTION = 3;
 
     final SetGraph graph;
     final MarkingStore store;
@@ -100,9 +105,8 @@ final class ClockSetShards implements MemoryShards {
         inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
-        int[] owners = seeds.stream()
-                .mapToInt(seed -> map.owners()[store.shardOf(graph.codec().pack(seed))])
-                .toArray();
+        int[] owners =
+                seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
         // Each further seed within a stretch would only have the states after it searched once more.
         unsown = IntStream.range(1, owners.length)
                 .filter(index -> owners[index] == self && owners[index - 1] != self)
@@ -319,7 +323,28 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Sample takeSample(int size) {
-        return meter.take();
+        if (!graph.codec().hasRegions()) {
+            return meter.take();
+        }
+        // An owner that is short of memory lets go of anything.
+        boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();
+        int[] starts = IntStream.concat(
+                        seeds.stream().mapToInt(seed -> ShardFunction.groupOf(shardOf(seed))),
+                        IntStream.of(ShardFunction.GROUPS))
+                .toArray();
+        // A region that is larger than a group's part leaves the next groups empty. They count as searched with it.
+        return Stretches.sampleOf(IntStream.range(0, seeds.size())
+                .filter(index -> hasRoom && isHeavy(starts[index]))
+                .flatMap(index -> IntStream.range(starts[index], starts[index + 1])));
+    }
+
+    private boolean isHeavy(int group) {
+        KeyTable table = store.table(group);
+        return table != null && table.size() > HEAVY_GROUP_PER_PORTION * portions.work();
+    }
+
+    private int shardOf(State state) {
+        return store.shardOf(graph.codec().pack(state));
     }
 
     @Override

@@ -50,10 +50,15 @@ final class Simulation {
     private long firstUndisturbed;
 
     Simulation(long seed, Task task, long bytesPerState, int nodeCount) {
+        this(seed, task, bytesPerState, nodeCount, false);
+    }
+
+    /** With {@code scouts}, a deep graph is searched in stretches. */
+    Simulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts) {
         random = new SplittableRandom(seed);
         timeline = new Timeline(random);
         uneven = random.nextBoolean();
-        space = SmallSpace.of(task, bytesPerState, random);
+        space = SmallSpace.of(task, bytesPerState, scouts, random);
         limits = new Limits(
                 8 << random.nextInt(8),
                 2 << random.nextInt(4),

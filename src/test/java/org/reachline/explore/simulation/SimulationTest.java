@@ -114,11 +114,21 @@ class SimulationTest {
                         .parallel()
                         // Packed states get no stretches, and would be spread over slow links for hours.
                         .filter(seed -> new Simulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
-                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, 0), reached))
+                        .mapToObj(seed -> failureOf(seed, () -> simulateScouting(seed, task), reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
-        assertThat(reached.count(Coverage.Feature.MOVED_STRETCHES)).as("%s", reached).isGreaterThanOrEqualTo(4);
-        assertThat(reached.count(Coverage.Feature.RESUMED_STRETCHES)).as("%s", reached).isGreaterThanOrEqualTo(2);
+        assertThat(reached.count(Coverage.Feature.MOVED_STRETCHES))
+                .as("%s", reached)
+                .isGreaterThanOrEqualTo(4);
+        assertThat(reached.count(Coverage.Feature.RESUMED_STRETCHES))
+                .as("%s", reached)
+                .isGreaterThanOrEqualTo(2);
+    }
+
+    private static Simulation simulateScouting(long seed, Task task) {
+        Simulation simulation = new Simulation(seed, task, 0, 1 + (int) (seed % 6), true);
+        simulation.run();
+        return simulation;
     }
 
     @Test

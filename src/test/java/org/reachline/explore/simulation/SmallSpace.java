@@ -12,9 +12,9 @@ import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
 import org.reachline.shard.Sample;
 import org.reachline.shard.Scout;
-import org.reachline.shard.Stretches;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.StateSpace;
+import org.reachline.shard.Stretches;
 import org.reachline.shard.packed.PackedSpace;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.store.Store;
@@ -24,9 +24,10 @@ import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 
 /** The real ways to hold states, in portions so small that a small model takes many steps and keeps many owners busy. */
-record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds) implements StateSpace {
+record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds, boolean scouts)
+        implements StateSpace {
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
-    static SmallSpace of(Task task, long bytesPerState, SplittableRandom random) {
+    static SmallSpace of(Task task, long bytesPerState, boolean scouts, SplittableRandom random) {
         Portions portions = new Portions(2 << random.nextInt(7), 32 << random.nextInt(8));
         Optional<Task> untimed =
                 random.nextInt(3) > 0 || !task.claims().isEmpty() ? Optional.empty() : UntimedTasks.of(task);
@@ -39,7 +40,7 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
         long demand = bytesPerState > 0 && untimed.isPresent()
                 ? bytesPerState * statesOf(task) / statesOf(untimed.get())
                 : bytesPerState;
-        return new SmallSpace(real, 1 << random.nextInt(3), demand, random.nextBoolean());
+        return new SmallSpace(real, 1 << random.nextInt(3), demand, random.nextBoolean(), scouts);
     }
 
     private static long statesOf(Task task) {
@@ -74,7 +75,9 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
     /** Smaller portions would make its walks too short to tell anything. */
     @Override
     public Optional<Scout> scout(byte[] encoding, MemoryPool memory) {
-        return real instanceof ClockSetSpace ? new ClockSetSpace(task(), new Portions(128, 128)).scout(encoding, memory) : Optional.empty();
+        return scouts && real instanceof ClockSetSpace
+                ? new ClockSetSpace(task(), new Portions(128, 128)).scout(encoding, memory)
+                : Optional.empty();
     }
 
     @Override

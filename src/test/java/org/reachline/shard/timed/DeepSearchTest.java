@@ -95,9 +95,20 @@ class DeepSearchTest {
     void aGroupThatGrowsLeavesEachOwnerTheBeginningOfItsStretch() {
         Stretches stretches = new Stretches(8, 4);
         ShardMap two = stretches.deal(2);
-        ShardMap four = stretches.deal(4, two.owners());
+        ShardMap four = stretches.deal(4, two.owners(), List.of());
         assertThat(IntStream.range(0, 8).map(group -> four.owners()[group * ShardMap.SHARDS / 8]))
                 .containsExactly(0, 0, 2, 2, 1, 1, 3, 3);
+    }
+
+    @Test
+    void aGroupThatGrowsLateMovesNothingThatHasBeenSearched() {
+        Stretches stretches = new Stretches(16, 4);
+        ShardMap four = stretches.deal(
+                4,
+                stretches.deal(2).owners(),
+                List.of(Stretches.sampleOf(IntStream.range(0, 6)), Stretches.sampleOf(IntStream.range(8, 14))));
+        assertThat(IntStream.range(0, 16).map(group -> four.owners()[group * ShardMap.SHARDS / 16]))
+                .containsExactly(0, 0, 0, 0, 0, 0, 0, 2, 1, 1, 1, 1, 1, 1, 1, 3);
     }
 
     private static MemoryPool newPool() {

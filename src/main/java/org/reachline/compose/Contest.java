@@ -1,11 +1,14 @@
 package org.reachline.compose;
 
+import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.layout.Layouts;
+import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Instance;
 import org.reachline.space.SpaceLimitException;
 import org.reachline.task.NoVerdictException;
@@ -19,16 +22,19 @@ import org.reachline.task.Work;
 /**
  * One composition. One layout of the levels can cost thousands of times more than another, and nothing tells which but
  * trying. So the favourite's search is interrupted at ever longer intervals, for shorter trials of the others. The first
- * to finish wins. For a plain net, one that finds more states with less work becomes the favourite.
+ * to finish wins. Otherwise one that has found states faster becomes the favourite, and starts again. The orders of a plain
+ * net are judged by their {@link Standings}, and those of components in a {@link Knockout}.
  */
 final class Contest {
     private static final int INTERVAL_GROWTH = 4;
-    /** The layout of components is nearly always right, so its one challenger comes later and gets less. */
-    private static final int COMPONENTS_HANDICAP = 4;
-
     private static final int PLACES_HANDICAP = 2;
     private static final int FIRST_TRIAL_HANDICAP = 3;
     private static final int PLACES_EARLIER = 8;
+
+    private static final int COMPONENTS_INTERVAL_GROWTH = 8;
+    private static final int UPSIDE_DOWN_HANDICAP = 4;
+    private static final int KNOCKOUT_LATER = 3;
+    private static final int KNOCKOUT_HANDICAP = 8;
 
     private final TimeScale scale;
     private final Task task;
@@ -37,11 +43,14 @@ final class Contest {
     private final List<ComponentUse> components = new ArrayList<>();
     private final Layouts layouts;
     private final Standings standings = new Standings();
+    private Map<Integer, KeptStates.Known> known;
     private int favourite;
     private int layoutsTried = 1;
     private long nextChallenge;
+    private long nextKnockout;
     private long statesKnown;
     private boolean polling;
+    private boolean begun;
     private @Nullable Composition challengersOutcome;
 
     /** Unwinds an attempt that is no longer wanted. */
@@ -51,7 +60,8 @@ final class Contest {
         }
     }
 
-    Contest(Task task, Workshop workshop, Budget budget) {
+    Contest(Task task, Workshop workshop, Budget budget, Map<Integer, KeptStates.Known> known) {
+        this.known = known;
         scale = TimeScale.of(task.model());
         this.task = ConstantTests.decided(scale.shrink(task));
         this.workshop = workshop;
@@ -59,15 +69,21 @@ final class Contest {
         layouts = new Layouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
         nextChallenge = workshop.tuning().challengeWork();
+        nextKnockout = LongMath.saturatedMultiply(nextChallenge, KNOCKOUT_LATER);
     }
 
-    Composition run(Map<Integer, KeptStates.Known> known) {
+    Composition run() {
         budget.poll(0);
         Composition won = null;
         while (won == null) {
+            LevelLayout.Observer observer = components.isEmpty() ? this::used : (_, _) -> {};
             try {
+                if (!begun && budget.seeksOrderFirst()) {
+                    seekOrder();
+                }
+                begun = true;
                 won = new Attempt(workshop, this::pollFavourite)
-                        .run(task, meter -> layouts.build(favourite, meter, this::used), new Restoration(known));
+                        .run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
             } catch (Dismissed _) {
                 won = challengersOutcome;
             }
@@ -91,21 +107,60 @@ final class Contest {
 
     private void pollFavourite(Attempt attempt) {
         report(attempt);
-        long work = attempt.work();
-        if (!attempt.searching() || work < nextChallenge / (layouts.byPlaces() ? PLACES_EARLIER : 1)) {
+        if (!attempt.searching()) {
             return;
+        }
+        int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt.work());
+        if (leader != favourite) {
+            favourite = leader;
+            // Known states would bring their own order back.
+            known = Map.of();
+            throw new Dismissed();
+        }
+    }
+
+    private int leaderOfPlaces(Attempt attempt) {
+        long work = attempt.work();
+        if (work < nextChallenge / PLACES_EARLIER) {
+            return favourite;
         }
         nextChallenge *= INTERVAL_GROWTH;
         standings.record(favourite, work, attempt.statesFound());
-        int handicap = layouts.byPlaces() ? PLACES_HANDICAP : COMPONENTS_HANDICAP;
-        standings.repeats(favourite, work / handicap).forEach(this::challenge);
+        standings.repeats(favourite, work / PLACES_HANDICAP).forEach(this::challenge);
         while (layouts.has(layoutsTried)) {
-            challenge(new Standings.Trial(layoutsTried++, work / Math.max(handicap, FIRST_TRIAL_HANDICAP)));
+            challenge(new Standings.Trial(layoutsTried++, work / FIRST_TRIAL_HANDICAP));
         }
-        if (layouts.byPlaces() && standings.leader() != favourite) {
-            favourite = standings.leader();
-            throw new Dismissed();
+        return standings.leader();
+    }
+
+    private void seekOrder() {
+        // Which layouts there are shows only once one has been built.
+        challenge(new Standings.Trial(favourite, 0));
+        if (!layouts.byPlaces() && known.isEmpty()) {
+            favourite = knockOut(nextKnockout);
         }
+    }
+
+    private int leaderOfComponents(long work) {
+        if (work >= nextChallenge) {
+            nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
+            // The right way up may show few states until just before its end, which a knockout would miss.
+            challenge(new Standings.Trial(favourite == 1 ? 0 : 1, work / UPSIDE_DOWN_HANDICAP));
+        }
+        return work >= nextKnockout ? knockOut(work) : favourite;
+    }
+
+    private int knockOut(long work) {
+        nextKnockout = LongMath.saturatedMultiply(work, COMPONENTS_INTERVAL_GROWTH);
+        List<Integer> challengers = IntStream.iterate(0, layouts::has, layout -> layout + 1)
+                .filter(layout -> layout != favourite)
+                .boxed()
+                .toList();
+        long allTrials = Math.max(workshop.tuning().challengeWork(), work / KNOCKOUT_HANDICAP);
+        return Knockout.winner(favourite, challengers, allTrials, (layout, most) -> {
+            challenge(new Standings.Trial(layout, most));
+            return standings.states(layout).doubleValue();
+        });
     }
 
     /** Dismisses the favourite if the trial answers the task. */
@@ -141,7 +196,9 @@ final class Contest {
 
     /** Leaves {@code polling} set if the budget throws, which tells its verdict from a challenger's own failure. */
     private void report(Attempt attempt) {
-        statesKnown = Math.max(statesKnown, attempt.statesKnown());
+        if (begun || attempt.searched()) {
+            statesKnown = Math.max(statesKnown, attempt.statesKnown());
+        }
         if (attempt.searched()) {
             budget.allStatesKnown();
         }

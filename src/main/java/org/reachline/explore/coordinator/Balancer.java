@@ -116,7 +116,8 @@ final class Balancer {
     boolean wantsSurvey(List<Seat> wanted, long busyNanos, boolean moreJoining) {
         List<Seat> owners = current.owners();
         if (!new HashSet<>(wanted).containsAll(owners)) {
-            // A stretch that must move goes best to a newcomer. Handing it out first would delay their turn by a long pause.
+            // A stretch that must move goes best to a newcomer. Handing it out first would delay their turn by a long
+            // pause.
             return stretches.isEmpty() || !moreJoining;
         }
         if (stretches.isPresent()) {

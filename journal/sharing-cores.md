@@ -9,6 +9,8 @@ linearly and restored in no time.
 
 ## The design
 
+[Sizing groups](sizing-groups.md) has since replaced the guess of the time left, and added a law of speed-up.
+
 `schedule.Allocator` is one pure function from demands and cores to a number of cores for each. The leader and the local runner
 only carry that out. It has three steps:
 

@@ -173,11 +173,8 @@ final class Balancer {
 
     /** The allocator also counts what else a node holds, such as a composition, so it may act this early. */
     private boolean isLarge() {
-        return !session.plan().spares().isEmpty()
-                && memoryBytes
-                        > Demand.MEMORY_FILL
-                                / 2
-                                * session.environment().memory().limitBytes();
+        double fill = (double) memoryBytes / session.environment().memory().limitBytes();
+        return !session.plan().spares().isEmpty() && fill > Demand.MEMORY_FILL / 2;
     }
 
     private boolean isLong(long nanos) {

@@ -28,6 +28,7 @@ final class Ledger {
     private Status latest = Status.NONE;
     private TimeAccount time = TimeAccount.NONE;
     private long leastStates;
+    private int scoutedCores;
     private long sentBytes;
     private long receivedBytes;
     private long busyNanos;
@@ -122,8 +123,13 @@ final class Ledger {
         leastStates = Math.max(leastStates, latest.totalStates());
     }
 
+    /** The search could use so many cores if it started again. */
+    void expectCores(int cores) {
+        scoutedCores = cores;
+    }
+
     Progress progress(Progress.Phase phase, int usefulCores) {
-        return progress(phase, usefulCores, busyNanos, latest.memoryBytes());
+        return progress(phase, Math.max(usefulCores, scoutedCores), busyNanos, latest.memoryBytes());
     }
 
     /** Returns the progress of workers that have counted for some time since they last answered. */
@@ -162,6 +168,25 @@ final class Ledger {
                 networkBytes,
                 busyNanos,
                 handedOver);
+    }
+
+    /**
+     * Returns the manifest of a new start that will soon make up for what it drops. Its progress goes on from the present
+     * one. The planner would otherwise take it for a search that finds nothing, and pause it.
+     */
+    Manifest newStart(byte[] encoding) {
+        return new Manifest(
+                List.of(),
+                List.of(),
+                encoding,
+                new byte[0],
+                latest.totalStates(),
+                0,
+                List.of(),
+                0,
+                networkBytes,
+                busyNanos,
+                true);
     }
 
     Work work() {

@@ -19,6 +19,7 @@ import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
+import org.reachline.shard.Stretches;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -84,17 +85,22 @@ final class SearchController {
         this.session = session;
         this.options = options;
         this.parts = parts;
-        balancer = new Balancer(session, parts.roster().ready(), firstMap(from), from.pendingWork());
+        Optional<Stretches> stretches = session.space().stretches(from.encoding());
+        balancer =
+                new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
     }
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
-    private ShardMap firstMap(Manifest from) {
+    private ShardMap firstMap(Manifest from, Optional<Stretches> stretches) {
         int owners = parts.roster().ready().size();
         if (parts.spill().spilling()) {
             return ShardMap.even(new byte[0], owners);
+        }
+        if (stretches.isPresent()) {
+            return stretches.orElseThrow().deal(owners);
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         Optional<Division> division =

@@ -1,14 +1,15 @@
 package org.reachline.shard.timed;
 
-import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.graph.Tally;
 import org.reachline.markings.MarkingDiagram;
+import org.reachline.model.State;
 import org.reachline.shard.BackwardShards;
 import org.reachline.shard.BitCensus;
 import org.reachline.shard.MemoryShards;
@@ -44,11 +45,12 @@ final class ClockSetShards implements MemoryShards {
     private static final double GARBAGE_TO_ASK = 1.5;
     private static final double GARBAGE_TO_GO_ALONE = 6;
 
+    final SetGraph graph;
+    final MarkingStore store;
+    private final List<State> seeds;
     private final Portions portions;
     private final MemoryAccount memory;
-    private final SetGraph graph;
     private final ClockSets diagrams;
-    private final MarkingStore store;
     private final Router router;
     private final StateSets sources;
     private final Moves moves;
@@ -62,11 +64,19 @@ final class ClockSetShards implements MemoryShards {
     private final ClockSets.Roots roots;
     private int atOnce = 1;
     private boolean inRounds;
+    private List<State> unsown = List.of();
     private @Nullable StoreCursor uncounted;
     private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
-    ClockSetShards(MarkingCodec codec, GrowthWatch growth, MemoryAccount memory, long seed, Portions portions) {
+    ClockSetShards(
+            MarkingCodec codec,
+            List<State> seeds,
+            GrowthWatch growth,
+            MemoryAccount memory,
+            long seed,
+            Portions portions) {
+        this.seeds = seeds;
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
@@ -74,9 +84,9 @@ final class ClockSetShards implements MemoryShards {
         sources = graph.newSources(StateSets.CAPACITY);
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
-        counting = new CountingPlan(graph, goals, memory);
-        store = new MarkingStore(graph, seed, counting, memory);
-        router = new Router(graph, store, portions.batchBytes(), memory);
+        store = new MarkingStore(graph, seed, memory);
+        counting = new CountingPlan(graph, goals, store);
+        router = new Router(graph, store, counting, portions.batchBytes(), memory);
         this.growth = growth;
         thin = new ThinSets(graph, store, router, memory, portions.work());
         roots = keep -> {
@@ -90,6 +100,14 @@ final class ClockSetShards implements MemoryShards {
         inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
+        int[] owners = seeds.stream()
+                .mapToInt(seed -> map.owners()[store.shardOf(graph.codec().pack(seed))])
+                .toArray();
+        // Each further seed within a stretch would only have the states after it searched once more.
+        unsown = IntStream.range(1, owners.length)
+                .filter(index -> owners[index] == self && owners[index - 1] != self)
+                .mapToObj(seeds::get)
+                .toList();
     }
 
     @Override
@@ -109,15 +127,22 @@ final class ClockSetShards implements MemoryShards {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
 
+    /** The state is reachable, and fits the codec. */
+    void add(State state) {
+        graph.give(state, router::route);
+    }
+
     @Override
     public void absorb(byte[] batch) {
         collectIfDue();
         router.absorb(batch);
-        counting.countRestored(sources, moves);
     }
 
     @Override
     public boolean expand() {
+        // By now all the markings that were moved or restored have arrived.
+        unsown.forEach(this::add);
+        unsown = List.of();
         boolean any = store.frontier.hasNext();
         for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
             collectIfDue();
@@ -163,12 +188,12 @@ final class ClockSetShards implements MemoryShards {
             boolean counts = counting.chooseEarly(sources);
             graph.findImages(sources, moves);
             if (counts) {
-                counting.countExpanded(sources, moves, store);
+                counting.countExpanded(sources, moves);
             }
             router.route(sources, moves);
         }
         goals.seekDeadlocks();
-        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count, store);
+        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count);
         long work = adapt(count, diagrams.work() - before);
         if (asSets) {
             thin.record(sources, work);
@@ -211,26 +236,13 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<byte[]> snapshot() {
-        StoreCursor cursor = new StoreCursor(store);
-        return new AbstractIterator<>() {
-            @Override
-            protected byte @Nullable [] computeNext() {
-                if (!cursor.advance()) {
-                    return endOfData();
-                }
-                BatchWriter batch = new BatchWriter(graph.sets(), sources.words, BatchWriter.ALONE);
-                do {
-                    batch.add(cursor.markings, cursor.at, cursor.visited, cursor.pending);
-                } while (batch.length() < portions.batchBytes() && cursor.advance());
-                return batch.finish();
-            }
-        };
+        return router.snapshot();
     }
 
     @Override
     public Optional<List<Tally>> countSome() {
         if (uncounted == null) {
-            counting.beginEnd(store);
+            counting.beginEnd();
             uncounted = new StoreCursor(store, group -> !counting.isSkipped(group));
         }
         StoreCursor cursor = uncounted;
@@ -241,7 +253,7 @@ final class ClockSetShards implements MemoryShards {
                 sources.add(cursor.markings, cursor.at, cursor.visited);
             }
             if (sources.size == 0) {
-                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies(store));
+                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());
             }
             work += countSources();
         }

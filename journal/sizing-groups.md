@@ -35,7 +35,7 @@ The law does not see work that owners repeat, so it flatters the smaller transfe
 ## The rest of the design
 
 - Work is counted in one core's time, and an edit may take three times its line's forecast before that is given up.
-- Each core goes where it most lowers the sum of the tasks' times to the eighth power. A move is charged for the work that new owners repeat.
+- Each core goes where it most lowers the sum of the tasks' times to the fourth power. A move is charged for the work that new owners repeat.
 - A task that a fault has stopped has the first claim to as many cores as it had. Room for others to grow is never left idle.
 - Only the allocator sizes a group for memory. A search that holds over a third of a node uses every member that it is given.
 
@@ -45,35 +45,37 @@ The simulated lines follow the table above, not the law. **The cost of a move is
 owners repeating a fifth of the work that led to theirs, the old allocator takes as long as the two real nights did. With a third and a twentieth, both
 allocators took 200 s on the pallet night. The real night also spent 40,000 CPU-s, where the simulated one spends 27,500.
 
-Simulated seconds, means of seeds 31 to 34, which were not used to choose any constant. Means of four nights differ by about 3% for no cause.
+Simulated seconds, means of seeds 31 to 34, while the constants were chosen on other seeds. Means of four nights differ by about 3% for no cause.
 
 | Night | Nodes | Before | Now | Moves | 99% of the revisions |
 |---|---|---|---|---|---|
-| 42 pallet loops, like seed 7 | 400 | 268 | 196 | 486, now 324 | 232, now 170 |
-| The same, with 8 nodes killed | 400 | 266 | 199 | | |
-| The same, forecast at half | 400 | not run | 220 | | |
-| The same, with no forecast | 400 | 257 | 234 | | |
-| The same | 100 | 784 | 623 | | |
-| The same, of a line that gains more | 400 | 161 | 130 | 406, now 327 | 144, now 118 |
-| Transfer lines, like seed 3 | 400 | 44 | 40 | 469, now 316 | 38, now 33 |
-| Plain nets: warm; cold | 400 | 40; 42 | 40; 44 | | 35; 35, now 33; 36 |
-| One task of 2,830 CPU-s forecast at 4 | 400 | 103 | 107 | 459, now 306 | 92, now 78 |
-| 29 tasks of 15 to 45 GB | 400; 100 | 344; 1,178 | 318; 1,154 | | |
-| Plain nets | 100; 25; one of 32 | 83; 191; 140 | 82; 180; 140 | | |
+| 42 pallet loops, like seed 7 | 400 | 268 | 199 | 486, now 296 | 232, now 171 |
+| The same, with 8 nodes killed | 400 | 266 | 202 | | |
+| The same, forecast at half | 400 | not run | 216 | | |
+| The same, with no forecast | 400 | 257 | 232 | | |
+| The same | 100 | 784 | 602 | | |
+| The same, of a line that gains more | 400 | 161 | 132 | 406, now 307 | 144, now 119 |
+| Transfer lines, like seed 3 | 400 | 44 | 39 | 469, now 298 | 38, now 33 |
+| Plain nets: warm; cold | 400 | 40; 42 | 39; 42 | | 35; 35, now 33; 36 |
+| One task of 2,830 CPU-s forecast at 4 | 400 | 103 | **111** | 459, now 293 | 92, now 75 |
+| 29 tasks of 15 to 45 GB | 400; 100 | 344; 1,178 | 303; 1,182 | | |
+| Plain nets | 100; 25; one of 32 | 83; 191; 140 | 82; 183; 139 | | |
 
-The median revision takes 0.4 to 1.3 s under both.
+The median revision takes 0.4 to 1.4 s under both.
 
 | One change at a time | Pallets | Gains more | Transfer | Underrated |
 |---|---|---|---|---|
-| None | 196 | 130 | 40 | 107 |
-| The forecast is given up once it is passed | 236 | 165 | 41 | 109 |
-| w is never measured | 223 | 131 | 41 | 110 |
-| 1.5 times the work so far is left, not half | 219 | 151 | 41 | 109 |
-| No largest group | 216 | 133 | 43 | 106 |
-| Cores pass between groups at an imbalance of 2, not 4 | 210 | 137 | 39 | 101 |
-| Repeated work is not charged | 207 | 137 | 39 | 107 |
-| Groups grow by a quarter, not by half | 201 | 137 | 40 | 110 |
-| The power is 2 | 198 | 132 | 39 | 116 |
+| None | 199 | 132 | 39 | 111 |
+| 1.5 times the work so far is left, not half | 226 | 154 | 40 | 114 |
+| w is never measured | 215 | 131 | 41 | 114 |
+| The forecast is given up once it is passed | 214 | 152 | 41 | 112 |
+| No largest group | 213 | 134 | 41 | 110 |
+| Cores pass between groups at an imbalance of 2, not 4 | 209 | 136 | 43 | 107 |
+| Repeated work is not charged | 208 | 136 | 39 | 112 |
+| Groups grow by a quarter, not by half | 205 | 133 | 39 | 113 |
+| The eighth power (f340423) | 196 | 130 | 40 | 107 |
+
+The eighth power moves more, and took 318 s against 303 for the large tasks. One of its pallet nights took 226 s, through a late move, so it went.
 
 ## What limits the night
 

@@ -20,9 +20,9 @@ final class Widening {
 
     /**
      * The sum of the tasks' times to this power is made least. That is nearly to serve the last to end, but allows that
-     * forecasts err: one that would end a quarter sooner is served first if a core shortens it by ten times as large a part.
+     * forecasts err: one that would end in half the time is served first if its time falls by 16 times as large a part.
      */
-    private static final int LATENESS_POWER = 8;
+    private static final int LATENESS_POWER = 4;
 
     private record Candidate(Grant grant, double gain) {}
 

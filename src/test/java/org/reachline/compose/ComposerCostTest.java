@@ -40,6 +40,18 @@ class ComposerCostTest {
                 .allMatch(witness -> witness.moves().size() <= READABLE_MOVES);
     }
 
+    /** Ticking whole sets takes twice as many polls. */
+    @Test
+    void ticksOnlyWhatIsNewOnAPalletLoop() {
+        compose(plant(Family.PALLETS, 1e7), Tuning.DEFAULT, PLENTY_BYTES, 1_100);
+    }
+
+    /** Ticking only new parts takes seven times as many polls. */
+    @Test
+    void ticksWholeSetsWherePhasesMixFreely() {
+        compose(Models.parse(Lines.endless(7, 20, "")), Tuning.DEFAULT, PLENTY_BYTES, 250);
+    }
+
     @Test
     void findsTheDeadlockThatEveryPhilosopherMustAgreeOn() {
         String table = repeat(100, """

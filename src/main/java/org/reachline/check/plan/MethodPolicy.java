@@ -14,8 +14,9 @@ import java.util.Optional;
  * @param startMillis the search's time at which the trial begins
  * @param headStartMillis for how long composition leads whatever it finds
  * @param trialMillis for how long composition is kept though it does not lead
+ * @param seeksOrder whether the task is known to be long enough for composition to try other orders first
  */
-record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis) {
+record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis, boolean seeksOrder) {
     /** Within this, composition answers most small tasks. */
     private static final long QUICK_MILLIS = 600;
 
@@ -36,6 +37,20 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     /** Composition must be this much faster to lead: it also counts moments of waiting, and has edges and paths to do. */
     private static final double LEAD = 5;
 
+    /** The lead that it needs shrinks to this after its trial, since ever more of its work is behind it. */
+    private static final double LATE_LEAD = 2.5;
+
+    /** One that was dropped though it was this much faster may lead in a better order, and soon gets a second trial. */
+    private static final double NEAR_MISS = 1.2;
+
+    /** Trying orders costs little beside this much work. */
+    private static final long LONG_MILLIS = 15_000;
+
+    /** Until it has built its components, and perhaps tried some orders, a composition shows no states. */
+    private static final long PREPARATION_MILLIS = 800;
+
+    private static final long PREPARATION_WITH_ORDERS_MILLIS = 2_500;
+
     /** This is enough once it has found all states. */
     private static final double LEAD_WITH_ALL_KNOWN = 2;
 
@@ -53,6 +68,8 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     /** A search that would get less than this is not worth starting. */
     private static final long LEAST_SEARCH_MILLIS = 200;
 
+    private static final long LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN = 1_000;
+
     /** A search starts slowly, so it is credited with this much time at a typical speed. The credit fades as it runs. */
     private static final double PRIOR_MILLIS = 1_000;
 
@@ -63,27 +80,31 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     static MethodPolicy first(boolean timed, Optional<Forecast> forecast) {
         long trialMillis = timed ? TIMED_TRIAL_MILLIS : UNTIMED_TRIAL_MILLIS;
         if (forecast.isEmpty()) {
-            return new MethodPolicy(timed, 0, QUICK_MILLIS, trialMillis);
+            return new MethodPolicy(timed, 0, QUICK_MILLIS, trialMillis, false);
         }
         Forecast past = forecast.orElseThrow();
         long toleratedMillis = FORECAST_TOLERANCE * past.cpuMillis() + trialMillis;
         return past.composed()
-                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis)
-                : new MethodPolicy(timed, toleratedMillis, 0, trialMillis);
+                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis, past.cpuMillis() > LONG_MILLIS)
+                : new MethodPolicy(timed, toleratedMillis, 0, trialMillis, false);
     }
 
     /** Returns the policy for the trial after one that was dropped at this standing. */
     MethodPolicy next(Standing standing) {
+        if (timed && !seeksOrder && !standing.allKnown() && isFaster(standing, NEAR_MISS)) {
+            long soonMillis = Math.max(standing.searchedMillis(), LONG_MILLIS);
+            return new MethodPolicy(timed, soonMillis, 0, TIMED_TRIAL_MILLIS, true);
+        }
         long longerMillis = TRIAL_GROWTH * standing.composedMillis();
         long dueMillis = Math.max(TRIAL_GROWTH * standing.searchedMillis(), (long) (longerMillis / COMPOSITION_SHARE));
-        return new MethodPolicy(timed, dueMillis, 0, longerMillis);
+        return new MethodPolicy(timed, dueMillis, 0, longerMillis, true);
     }
 
     /** Whether composition promises to answer before a search on one core. One that soon has all states soon ends. */
     boolean compositionLeads(Standing standing) {
         return standing.allKnown()
                 ? standing.composedMillis() < trialMillis || isFaster(standing, LEAD_WITH_ALL_KNOWN)
-                : standing.composedMillis() < headStartMillis || isFaster(standing, LEAD);
+                : standing.composedMillis() < headStartMillis || isFaster(standing, lead(standing));
     }
 
     /**
@@ -108,11 +129,24 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
         return cores > 1 || compositionLeads(standing) || standing.composedMillis() < shareMillis;
     }
 
-    /** A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. */
+    /**
+     * A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. Once all
+     * states are known, starting it would cost more than the rest of most compositions.
+     */
     boolean maySearch(Standing standing, int cores) {
         boolean behind = cores > 1 ? compositionLeadsGroups(standing) : compositionLeads(standing);
         double shareMillis = SEARCH_SHARE * (standing.composedMillis() - millisAlone());
-        return !behind || shareMillis > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
+        long leastMillis = standing.allKnown() ? LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN : LEAST_SEARCH_MILLIS;
+        return !behind || shareMillis > Math.max(leastMillis, standing.searchedMillis());
+    }
+
+    /** Returns how much of the time before its first state is not held against a composition. */
+    long mostPreparationMillis() {
+        return seeksOrder ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS;
+    }
+
+    private double lead(Standing standing) {
+        return Math.clamp(LEAD * trialMillis / (standing.composedMillis() + 1), LATE_LEAD, LEAD);
     }
 
     private long millisAlone() {

@@ -21,12 +21,12 @@ import org.reachline.task.Task;
 import org.reachline.testing.Models;
 
 /** Lines whose counters make a long cycle, searched from seeds and in regions, against the search without those. */
-public class DeepSearchTest {
+class DeepSearchTest {
     private static final Portions PORTIONS = new Portions(1 << 10, 1 << 12);
     private static final byte[] PLAIN = {};
 
     /** Labels come in rolls of 101, and bottles leave in pallets of 300. */
-    public static Task line(String more) {
+    private static Task line(String more) {
         return Task.of(Models.parse("""
                 module Line {
                   place filling = 1, full, labels = 101, mounted = 1, splicing, table, open = 1, placing, count, closing
@@ -95,9 +95,20 @@ public class DeepSearchTest {
     void aGroupThatGrowsLeavesEachOwnerTheBeginningOfItsStretch() {
         Stretches stretches = new Stretches(8, 4);
         ShardMap two = stretches.deal(2);
-        ShardMap four = stretches.deal(4, two.owners());
+        ShardMap four = stretches.deal(4, two.owners(), List.of());
         assertThat(IntStream.range(0, 8).map(group -> four.owners()[group * ShardMap.SHARDS / 8]))
                 .containsExactly(0, 0, 2, 2, 1, 1, 3, 3);
+    }
+
+    @Test
+    void aGroupThatGrowsLateMovesNothingThatHasBeenSearched() {
+        Stretches stretches = new Stretches(16, 4);
+        ShardMap four = stretches.deal(
+                4,
+                stretches.deal(2).owners(),
+                List.of(Stretches.sampleOf(IntStream.range(0, 6)), Stretches.sampleOf(IntStream.range(8, 14))));
+        assertThat(IntStream.range(0, 16).map(group -> four.owners()[group * ShardMap.SHARDS / 16]))
+                .containsExactly(0, 0, 0, 0, 0, 0, 0, 2, 1, 1, 1, 1, 1, 1, 1, 3);
     }
 
     private static MemoryPool newPool() {

@@ -50,6 +50,9 @@ final class ClockSetShards implements MemoryShards {
     /** A group of regions with this many markings for each unit of a portion stays where it is. Moving it would take about as long as finding it. */
     private static final int HEAVY_GROUP_PER_PORTION = 3;
 
+    /** Listing the markings of regions takes a microsecond or more each, which is so many times the usual. */
+    private static final int LISTING_COST_IN_REGIONS = 5;
+
     final SetGraph graph;
     final MarkingStore store;
     private final List<State> seeds;
@@ -288,7 +291,8 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void listWhileCounting(long mostMarkings, int mostBytes) {
-        lister = store.size() > mostMarkings ? null : new MarkingLister(graph, store, mostBytes, memory);
+        long cost = store.size() * (graph.codec().hasRegions() ? LISTING_COST_IN_REGIONS : 1);
+        lister = cost > mostMarkings ? null : new MarkingLister(graph, store, mostBytes, memory);
     }
 
     @Override

@@ -78,4 +78,5 @@ Misses in the two hash tables are 60% of the time on the pallet loop. Touching c
 
 The pallet loop finds moments about five times as fast as a search finds states, which was just the lead that composition needed. That lead now
 shrinks to 2.5 after the trial, and a near miss gets a second trial that begins with a knockout. On one core and an empty store the search
-has had 15 to 20 s by then.
+has had 15 to 20 s by then. A whole default check of the loop took 104 s of wall time on one thread and 116 s on two, against 124 and 169 s
+in two runs that exploration answered. So most of the gain needs a known line. It was not measured on a cluster.

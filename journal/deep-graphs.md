@@ -53,8 +53,21 @@ Modulo 2^32, the rare steps of both the roll and the pallet must leave a region.
   The table fills only in the normal mode, whose markings counted as far from the goal. That search had no path after 50 s and 2.4 GB. Comparing the places that
   switches keep, it has both after 14 s and 0.4 GB.
 
+## On machines
+
+One-core machines, default options, one run each. The night that did not finish took 185 s on 400, and all but its giant were done after 57 s.
+
+| Line | States | Nodes | Seconds |
+|---|---|---|---|
+| The unedited one, with no history | 5.1e9 | 28 | 17 |
+| A longer cycle | 1.5e10 | 32 | 21 |
+| One that skips labels | 5.6e9 | 6 | 53 |
+| The giant, given its group at once (660b84f) | 4.9e10 | 59 | 122, of which 16 held for checkpoints |
+| The giant in its night, forecast at 0.2 s (98c3526) | 4.9e10 | 24, growing to 117 | 178 |
+
 ## What is left
 
+- The giant was slower on a growing group of 117 than on a steady one of 59, with half as much processor time again. The cause is not known.
 - The scout takes one core for 1.5 to 3 s.
 - A line that skips labels has no single cycle. Its walk soon meets itself, so it asks for 4 to 9 owners where it could use more.
 - The group keeps its size to the end, even if only one owner still has work.

@@ -88,6 +88,21 @@ minute or more on 6 to 9 nodes.
 - **Two owners on a node** were not built. Twice the nodes at full speed, which is the most that they could give, take 165 s against 201. But a round's slowest
   owner would find its core taken 40% of the time, and 3.6 / 1.4 on 16 shared nodes is little more than 2.3 on 8 of its own.
 
+## On machines
+
+400 one-core machines, one run each, at 98c3526. The engine and composition changed too, so these are not the allocator's gain alone.
+
+| Night | Before, s | After, s |
+|---|---|---|
+| Transfer lines | 43 | 38 |
+| The same with kills, and the leader's | 59 | 38 |
+| Pallet loops | 270 | 159 |
+
+Two nights that nobody had seen took 197 and 145 s, with nearly all nodes idle from 40 s on. No allocation helps there:
+
+- Four edits took a scanned controller from 0.3 s to about 2e9 states. Its rounds are short, so it asked for 9 to 15 nodes and kept about two of them busy.
+- An edit took a safety circuit to 1.1e10 states. Composition answered it on one core in 140 s. On a busy machine it takes 136 s, where 6543d02 took 103 s with two threads.
+
 ## Wrong guesses
 
 - **A power law,** n^e, has no ceiling, and knows nothing of the cost of the second owner. It was dropped before it was tuned.

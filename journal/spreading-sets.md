@@ -89,7 +89,8 @@ states does a fifth less work, in the same 36 s.
 
 My first version (f2b468a) let an owner hold only if the summary said so *and* it had been told itself. One that the order reached late began
 a round alone, and waited 5 s a hop. On machines whose hosts were busy, that made runs of 54, 73 and 86 s. Owners now count the orders, and
-`HoldingTest` fails without that.
+`HoldingTest` fails without that. Owners can still stop in different rounds after a wait has run out, since the late owner's summary is then missing. The test's seed 51
+shows that if its search also scouts: a message there takes over 5 s.
 
 ## Where the rest goes
 
@@ -143,12 +144,11 @@ waits. The kernel shared the cores here. Letting a search keep the core until it
 ## What is missed
 
 A pallet loop gains 3 times from 16 machines, where 8 times was the aim. The transfer line gained 2 times until one owner alone became twice as
-fast ([large sets](large-sets.md)), and now gains 1.2. On 64 machines the two lines of the problem take 23 and 51 s. Three losses multiply. Owners do 1.5 times the work, since they share no
+fast ([large sets](large-sets.md)), and now gains 1.2. On 64 machines the two lines of the problem take 17 to 19 and 29 to 34 s. Three losses multiply. Owners do 1.5 times the work, since they share no
 nodes and no memos. Writing and reading sets adds half of that again. And a round's work lies in a few large sets, so that its
 busiest owner does 1.7 times the mean on 10 machines, and more on more. Splitting one marking's set between owners was not tried.
 
 Pricing a move at 1 s in the allocator, and not 0.4 s, gave one night of 39 s against 43 to 46 s. It also slowed a group's first growth, and one run
 shows little, so it was undone.
 
-A bottling line has 300,000 rounds of about a dozen moves each for 1e8 states. No order that we know spreads it, and a night that edits one of 7e9 states
-waits for a single core.
+A bottling line has 300,000 rounds of about a dozen moves each for 1e8 states, and is [spread in another way](deep-graphs.md).

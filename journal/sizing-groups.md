@@ -101,6 +101,8 @@ minute or more on 6 to 9 nodes.
 Two nights that nobody had seen took 197 and 145 s, with nearly all nodes idle from 40 s on. No allocation helps there:
 
 - Four edits took a scanned controller from 0.3 s to about 2e9 states. Its rounds are short, so it asked for 9 to 15 nodes and kept about two of them busy.
+  The slowest took 192 s that way, and takes 88 s on one thread of a faster machine; another took 72 s against 65 s. Its wide phases recur, so its group never counts as narrow for long.
+  Going back to one owner when all together search for less than the time that passes has not been tried.
 - An edit took a safety circuit to 1.1e10 states. Composition answered it on one core in 140 s. On a busy machine it takes 136 s, where 6543d02 took 103 s with two threads.
 
 ## Wrong guesses

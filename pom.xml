@@ -157,6 +157,13 @@
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
       <scope>test</scope>
+      <exclusions>
+        <!-- Its launcher is of an earlier JUnit. -->
+        <exclusion>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-launcher</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.assertj</groupId>

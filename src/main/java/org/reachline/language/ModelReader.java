@@ -1,16 +1,13 @@
 package org.reachline.language;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.io.Files;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
@@ -18,7 +15,6 @@ import org.reachline.language.pnml.FormulaReader;
 import org.reachline.language.pnml.PnmlReader;
 import org.reachline.language.syntax.Declaration;
 import org.reachline.language.syntax.FileParser;
-import org.reachline.language.syntax.Name;
 import org.reachline.language.text.Definitions;
 import org.reachline.language.text.ModelBuilder;
 import org.reachline.language.text.PropertyResolver;
@@ -48,8 +44,8 @@ public final class ModelReader {
                         .mapToLong(bytes -> bytes.length)
                         .sum(),
                 sources.main());
-        Map<String, String> spellings = spellings(sources);
-        SourceFile main = main(sources, spellings);
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
         if (main.length(1) == 0) {
             throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
         }
@@ -61,7 +57,7 @@ public final class ModelReader {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
             }
-            return readText(sources, spellings, main, query);
+            return readText(files, main, query);
         }
         Model net = readPnml(main);
         if (query != null) {
@@ -72,7 +68,7 @@ public final class ModelReader {
                 formulas == null
                         ? List.of()
                         : readFormulas(
-                                find(sources, spellings, formulas)
+                                files.find(formulas)
                                         .orElseThrow(() -> new ModelException(
                                                 formulas, "the formula file is not among the model's files")),
                                 net));
@@ -80,32 +76,34 @@ public final class ModelReader {
 
     /** Whether the files parse and declare something, but no configuration: they are there to be imported. */
     public static boolean isLibrary(Sources sources) {
-        Map<String, String> spellings = spellings(sources);
-        SourceFile main = main(sources, spellings);
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
         if (main.isXml() || surelyConfigures(main)) {
             return false;
         }
-        List<Declaration> declarations = declarations(sources, spellings, main);
+        List<Declaration> declarations = declarations(files, main);
         return !declarations.isEmpty() && declarations.stream().noneMatch(Declaration.Configuration.class::isInstance);
     }
 
+    /** Whether a regular file starts like a PNML net, plain or gzipped. */
+    public static boolean looksLikeNet(Path file) throws IOException {
+        try (InputStream content = Files.newInputStream(file)) {
+            return new SourceFile(file.toString(), content.readNBytes(SourceFile.PROLOGUE_BYTES)).startsLikeNet();
+        }
+    }
+
     static Definitions definitions(Sources sources) {
-        Map<String, String> spellings = spellings(sources);
-        SourceFile main = main(sources, spellings);
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
         return main.isXml()
                 ? Definitions.ofNet(readPnml(main).configurations().getFirst())
-                : Definitions.of(declarations(sources, spellings, main));
+                : Definitions.of(declarations(files, main));
     }
 
-    private static List<Declaration> declarations(Sources sources, Map<String, String> spellings, SourceFile main) {
+    private static List<Declaration> declarations(FileIndex files, SourceFile main) {
         List<Declaration> declarations = new ArrayList<>();
-        new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, declarations::add);
+        new ImportWalk(files::imported, FileParser::parse).walk(main, declarations::add);
         return declarations;
-    }
-
-    private static SourceFile main(Sources sources, Map<String, String> spellings) {
-        return find(sources, spellings, sources.main())
-                .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));
     }
 
     private static Model readPnml(SourceFile file) {
@@ -122,10 +120,9 @@ public final class ModelReader {
         return file.read(reader);
     }
 
-    private static ParsedModel readText(
-            Sources sources, Map<String, String> spellings, SourceFile main, @Nullable String query) {
+    private static ParsedModel readText(FileIndex files, SourceFile main, @Nullable String query) {
         ModelBuilder builder = new ModelBuilder();
-        new ImportWalk(path -> imported(sources, spellings, path), FileParser::parse).walk(main, builder::add);
+        new ImportWalk(files::imported, FileParser::parse).walk(main, builder::add);
         Model model = builder.build(main.name());
         return new ParsedModel(
                 model,
@@ -139,27 +136,5 @@ public final class ModelReader {
     private static boolean surelyConfigures(SourceFile file) {
         return new String(file.firstBytes(Limit.TEXT_BYTES.maximum()), StandardCharsets.ISO_8859_1)
                 .contains("\nconfiguration ");
-    }
-
-    private static SourceFile imported(Sources sources, Map<String, String> spellings, Name path) {
-        String importer = path.location().file();
-        String name = sources.links()
-                .getOrDefault(ImportPaths.join(importer, path.text()), ImportPaths.resolve(importer, path.text()));
-        return find(sources, spellings, name)
-                .orElseThrow(() -> path.error("cannot import " + path + ": it is not among the model's files"));
-    }
-
-    /** Returns the files' names by their simplest spelling, in which {@code ./a} is {@code a}. */
-    private static Map<String, String> spellings(Sources sources) {
-        return sources.files().keySet().stream()
-                .collect(Collectors.toMap(Files::simplifyPath, name -> name, (first, _) -> first));
-    }
-
-    private static Optional<SourceFile> find(Sources sources, Map<String, String> spellings, String name) {
-        return Optional.of(name)
-                .filter(sources.files()::containsKey)
-                .or(() -> Optional.ofNullable(spellings.get(Files.simplifyPath(name))))
-                .map(found ->
-                        new SourceFile(found, requireNonNull(sources.files().get(found))));
     }
 }

@@ -3,12 +3,14 @@ package org.reachline.language;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Shorts;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.reachline.language.diagnostic.ModelException;
 
 /** One file as stored. Its format is told by its content, never by its name. */
@@ -16,7 +18,25 @@ record SourceFile(String name, byte[] stored) {
     /** Over bytes: a '<' after nothing but white space, byte-order marks and the zeros of UTF-16. */
     private static final Pattern XML_START = Pattern.compile("[\\s\\x00\\xEF\\xBB\\xBF\\xFE\\xFF]*<");
 
+    private static final Pattern NET_START = Pattern.compile("<([\\w.-]+:)?pnml[\\s/>]");
+
     private static final int PROBE_BYTES = 4096;
+
+    /** How far into a file a net's root element is looked for. */
+    static final int PROLOGUE_BYTES = 1 << 20;
+
+    /** Needs only the first {@link #PROLOGUE_BYTES} of what is stored, and takes damaged gzip data as far as it goes. */
+    boolean startsLikeNet() {
+        ByteArrayOutputStream start = new ByteArrayOutputStream();
+        try {
+            var _ = read(content -> ByteStreams.copy(ByteStreams.limit(content, PROLOGUE_BYTES), start));
+        } catch (ModelException _) {
+            // Reading the net reports the damage.
+        }
+        String text = start.toString(StandardCharsets.ISO_8859_1);
+        return XML_START.matcher(text).lookingAt()
+                && NET_START.matcher(text.replace("\0", "")).find();
+    }
 
     boolean isXml() {
         return XML_START
@@ -37,7 +57,13 @@ record SourceFile(String name, byte[] stored) {
     /** Passes the content, unpacked if it is gzipped, to a reader that must limit how much it reads. */
     <T> T read(ContentReader<T> reader) {
         InputStream bytes = new ByteArrayInputStream(stored);
-        try (InputStream content = isGzipped() ? new GZIPInputStream(bytes, PROBE_BYTES) : bytes) {
+        // The JDK's stream takes a damaged header of a later member for the end of the file.
+        try (InputStream content = isGzipped()
+                ? GzipCompressorInputStream.builder()
+                        .setInputStream(bytes)
+                        .setDecompressConcatenated(true)
+                        .get()
+                : bytes) {
             return reader.read(content);
         } catch (IOException e) {
             throw new ModelException(

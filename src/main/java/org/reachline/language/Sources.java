@@ -19,7 +19,8 @@ import org.reachline.language.diagnostic.ModelException;
  * a model from here never touches a disk. The arrays are never changed.
  *
  * @param files by name; an import means the name that {@link ImportPaths#resolve} gives
- * @param links the imports that mean another name instead, as symbolic links cause; keyed by {@link ImportPaths#join}
+ * @param links the imports that mean another name instead, as symbolic links cause, or that have failed (see {@link
+ *     ImportPaths#FAULT}); keyed by {@link ImportPaths#join}
  * @param against the old model that this one is to be compared with
  */
 public record Sources(

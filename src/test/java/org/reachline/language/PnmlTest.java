@@ -50,6 +50,10 @@ class PnmlTest {
                 <arc source='a' target='t'><toolspecific tool='e'><inhibitor>false</inhibitor><color>#ff0000</color><weight>1</weight><bend x='1'/></toolspecific></arc> | 5/4
                 <arc source='a' target='t' type='read'><toolspecific tool='e'><kind>read</kind></toolspecific></arc> | 1/1
                 <transition id='u' priority='0'><toolspecific tool='WoPeD'><time>5</time></toolspecific><toolspecific tool='e'><delay>0</delay><color/></toolspecific></transition> | 1/2
+                <toolspecific tool='e' version='1'><name><text>test</text></name><graphics><font weight='700'/></graphics><arc ref='x' weight='1'/><transition ref='t' weight='0.5'/></toolspecific> | 1/1
+                <transition id='u'><toolspecific tool='e' readOnly='true'><property key='weight'>3</property><label><text>reset</text></label></toolspecific></transition> | 1/2
+                <arc source='a' target='t' weight='2'><toolspecific tool='e' weight='2'/></arc> | 3/2
+                <place id='b'><toolspecific tool='e' capacity='1'/></place><arc source='a' target='t'/><arc source='t' target='b'/> | 2/1
                 <toolspecific tool='e'><size places='1'/><structure><unit id='u'><places>a</places></unit></structure></toolspecific> | 1/1
                 <arc source='a' target='t' weight='2'><hlinscription><structure><numberof><subterm><numberconstant value='2'/></subterm><subterm><useroperator declaration='dot'/></subterm></numberof></structure></hlinscription></arc> | 3/2
                 <place id='b'><type><structure><usersort declaration='dot'/></structure></type><hlinitialMarking><structure><numberof><subterm><numberconstant value='2'/></subterm><subterm><useroperator declaration='dot'/></subterm></numberof></structure></hlinitialMarking></place><arc source='b' target='t'/> | 3/2
@@ -66,6 +70,21 @@ class PnmlTest {
                 <arc source='t' target='a' type='inhibitor'/> | from a place to a transition
                 <arc source='a' target='t'><toolspecific><kind>inhibitor</kind></toolspecific></arc> | inhibitor arc in tool data
                 <arc source='a' target='t'><toolspecific tool='e'><informational>true</informational></toolspecific></arc> | read arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e' type='inhibitor'/></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e'>inhibitor</toolspecific></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e' weight='2'/></arc> | weight in tool data
+                <arc source='a' target='t'><graphics><toolspecific tool='e' type='inhibitor'/></graphics></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><annotation><weight>2</weight></annotation></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><capacity>2</capacity></toolspecific></arc> | capacity in tool data
+                <place id='b'><toolspecific tool='e'><inhibits ref='t'/></toolspecific></place> | inhibitor arc in tool data
+                <transition id='u'><toolspecific tool='e'><input place='a' weight='2'/></toolspecific></transition> | weight in tool data
+                <referencePlace id='r' ref='a'><toolspecific tool='e'><capacity>4</capacity></toolspecific></referencePlace> | capacity in tool data
+                <toolspecific tool='e'><arc ref='x'><type>inhibitor</type></arc></toolspecific> | inhibitor arc in tool data
+                <toolspecific tool='e'><arc ref='x'><weight><text>2</text></weight></arc></toolspecific> | weight in tool data
+                <toolspecific tool='e'><transition ref='t' guard='x'/></toolspecific> | guard in tool data
+                <toolspecific tool='e'><place ref='a' tokens='2'/></toolspecific> | marking in tool data
+                <toolspecific tool='e' inhibitorArcs='x'/> | inhibitor arc in tool data
+                <name><toolspecific tool='e'><inhibitorArc/></toolspecific></name> | inhibitor arc in tool data
                 <arc source='a' target='t' isInhibitor='true'></arc> | inhibitor arc in an attribute
                 <arc source='a' target='t' kind='reset'></arc> | special arc
                 <arc source='a' target='t'><toolspecific tool='e'><multiplicity>2</multiplicity></toolspecific></arc> | weight in tool data
@@ -164,6 +183,12 @@ class PnmlTest {
                 .hasMessageContaining("coloured");
         assertThatThrownBy(() -> Models.parse(document("<page>".repeat(10_000))))
                 .hasMessageContaining("Depth limit");
+    }
+
+    @Test
+    void toolDataBesideTheNetIsSearched() {
+        String text = "<pnml><net id='n'><place id='p'/></net><toolspecific><inhibitorArcs/></toolspecific></pnml>";
+        assertThatThrownBy(() -> Models.parse(text)).hasMessageContaining("inhibitor arc in tool data");
     }
 
     private static String document(String content) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,5 +52,16 @@ class SavedFilesTest {
         assertThat(ModelReader.read(Models.sources(packed))).isEqualTo(Models.parse(Models.PUSHER));
         assertThatThrownBy(() -> ModelReader.read(Models.sources(Arrays.copyOf(packed, packed.length - 3))))
                 .hasMessageContaining("cut short");
+    }
+
+    @Test
+    void aGzipFileThatIsCutAnywhereInALaterMemberIsRefused() {
+        byte[] first = Gzip.pack(Models.PUSHER.getBytes(UTF_8));
+        byte[] both = Bytes.concat(first, Gzip.pack("\nproperty never : AG deadlock".getBytes(UTF_8)));
+        assertThat(ModelReader.parse(Models.sources(both)).properties()).hasSize(1);
+        for (int length = first.length + 1; length < both.length; length++) {
+            Sources cut = Models.sources(Arrays.copyOf(both, length));
+            assertThatThrownBy(() -> ModelReader.read(cut)).hasMessageContaining("cut short");
+        }
     }
 }

@@ -3,6 +3,7 @@ package org.reachline.language;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -86,6 +87,66 @@ class SourcesTest {
         assertThatThrownBy(() -> Sources.collect(main))
                 .hasMessageStartingWith(main + ":1:8: cannot import")
                 .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lib/cell.tnces", "typo/../parts.tnces"})
+    void aMissingImportIsNotReplacedByAFileOfTheSameSimpleName(String path) throws IOException {
+        Path library = write("shared/lib/cell.tnces", "import \"../parts.tnces\"");
+        write("r1/parts.tnces", "configuration C { }");
+        Files.createSymbolicLink(folder.resolve("r1/lib"), library.getParent());
+
+        assertRefusedAlike(write("r1/main.tnces", "import \"parts.tnces\" import \"" + path + "\""), "no such file");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cell.tnces, ../base/cell.tnces", "../base/cell.tnces, cell.tnces"})
+    void aLinkedFileWhoseImportsDependOnTheWayToItIsRefusedInAnyOrder(String first, String second) throws IOException {
+        for (Path file : List.of(
+                write("base/cell.tnces", "import \"part.tnces\""), write("base/part.tnces", "import \"size.tnces\""))) {
+            Files.createSymbolicLink(
+                    Files.createDirectories(folder.resolve("r1")).resolve(file.getFileName()), file);
+        }
+        Path size = write("base/size.tnces", "constant N = 1");
+        Path main = write("r1/main.tnces", "import \"%s\" import \"%s\" configuration C { }".formatted(first, second));
+        assertRefusedAlike(main, "no such file");
+
+        Path ownSize = write("r1/size.tnces", "constant N = 0");
+        assertRefusedAlike(main, "ambiguous");
+
+        Files.delete(ownSize);
+        Files.createSymbolicLink(ownSize, size);
+        assertThat(ModelReader.read(main).configurations()).hasSize(1);
+    }
+
+    @Test
+    void filesOfDifferentFoldersKeepTheirOwnImportsThoughALinkGivesThemOneFolderByName() throws IOException {
+        Path cell = write("shared/cell.tnces", "import \"part.tnces\"");
+        write("shared/part.tnces", "module Shared { }");
+        write("r1/part.tnces", "module Own { }");
+        Files.createSymbolicLink(folder.resolve("r1/lib"), Files.createDirectory(folder.resolve("shared/lib")));
+        Files.createSymbolicLink(folder.resolve("r1/cell.tnces"), cell);
+        Path main = write("r1/main.tnces", """
+                import "lib/../cell.tnces" import "part.tnces" configuration C { instance a : Shared instance b : Own }
+                """);
+
+        assertThat(ModelReader.read(main).configurations()).hasSize(1);
+    }
+
+    @Test
+    void sentFilesAreFoundWhateverTheFormOfTheirAccents() {
+        Map<String, byte[]> files =
+                Map.of("m", "import \"F\u00f6\"".getBytes(UTF_8), "Fo\u0308", "configuration C { }".getBytes(UTF_8));
+
+        assertThat(ModelReader.read(new Sources("m", files)).configurations()).hasSize(1);
+    }
+
+    /** The files as a cluster gets them must fail just as those on the disk do. */
+    private static void assertRefusedAlike(Path main, String cause) {
+        Throwable onDisk = catchThrowable(() -> ModelReader.read(main));
+        assertThat(onDisk).hasMessageContaining("cannot import").hasMessageContaining(cause);
+        Sources received = Cbor.read(Cbor.write(Sources.collectUpToFault(main)), Sources.class);
+        assertThatThrownBy(() -> ModelReader.read(received)).hasMessage(onDisk.getMessage());
     }
 
     private Path write(String name, String text) throws IOException {

@@ -1,19 +1,17 @@
 package org.reachline.cli.checking;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.language.diagnostic.ModelException;
@@ -26,9 +24,6 @@ import org.reachline.report.Words;
  * the files imports and that are no model on their own.
  */
 public final class ModelFiles {
-    private static final Pattern MODEL_NAME =
-            Pattern.compile(".*\\.(tnces|pnml)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
-
     private record Candidate(Path file, boolean inFolder) {}
 
     private record Inspection(boolean library, List<Path> imports) {
@@ -42,9 +37,13 @@ public final class ModelFiles {
         List<Candidate> candidates = new ArrayList<>();
         for (Path argument : arguments) {
             if (Files.isDirectory(argument)) {
-                List<Path> files = below(argument);
+                ModelFolder folder = new ModelFolder(argument);
+                List<Path> files = folder.models();
                 checkArgument(!files.isEmpty(), "%s holds no .tnces or .pnml file", argument);
                 files.forEach(file -> candidates.add(new Candidate(file, true)));
+                note(err, folder.brokenLinks(), "broken link");
+                note(err, folder.repeatedFolders(), "repeated folder");
+                note(err, folder.otherFiles(), "other file");
             } else {
                 candidates.add(new Candidate(argument, false));
             }
@@ -65,40 +64,29 @@ public final class ModelFiles {
             }
         }
         List<Path> models = new ArrayList<>();
-        List<String> leftOut = new ArrayList<>();
+        List<Path> leftOut = new ArrayList<>();
         for (int index = 0; index < candidates.size(); index++) {
             Path file = candidates.get(index).file();
             if (inspections.get(index).library() || (covered.contains(absolute(file)) && !isValid(file))) {
-                leftOut.add(file.toString());
+                leftOut.add(file);
             } else {
                 models.add(file);
             }
         }
-        checkArgument(!models.isEmpty(), "there is no model, only library files: %s", Words.some(leftOut));
-        if (!leftOut.isEmpty()) {
-            err.println(Printable.line(
-                    "reachline: left out " + Words.count(leftOut.size(), "library file") + ": " + Words.some(leftOut)));
-        }
+        checkArgument(!models.isEmpty(), "there is no model, only library files: %s", some(leftOut));
+        note(err, leftOut, "library file");
         return models;
     }
 
-    /** Passes over hidden files and folders, such as those of version control, and follows no link to a folder. */
-    private static List<Path> below(Path folder) throws IOException {
-        List<Path> files = new ArrayList<>();
-        try (Stream<Path> entries = Files.list(folder)) {
-            for (Path entry : entries.sorted().toList()) {
-                String name = entry.getFileName().toString();
-                if (name.startsWith(".")) {
-                    continue;
-                }
-                if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
-                    files.addAll(below(entry));
-                } else if (MODEL_NAME.matcher(name).matches()) {
-                    files.add(entry);
-                }
-            }
+    private static void note(PrintWriter err, List<Path> leftOut, String noun) {
+        if (!leftOut.isEmpty()) {
+            err.println(
+                    Printable.line("reachline: left out " + Words.count(leftOut.size(), noun) + ": " + some(leftOut)));
         }
-        return files;
+    }
+
+    private static String some(List<Path> files) {
+        return Words.some(files.stream().map(Path::toString).toList());
     }
 
     private static Inspection inspect(Candidate candidate) {
@@ -127,7 +115,13 @@ public final class ModelFiles {
         }
     }
 
+    /** Resolves links to folders, but not those to files, whose imports depend on where the link is. */
     private static Path absolute(Path file) {
-        return file.toAbsolutePath().normalize();
+        Path absolute = file.toAbsolutePath();
+        try {
+            return requireNonNull(absolute.getParent()).toRealPath().resolve(absolute.getFileName());
+        } catch (IOException _) {
+            return absolute;
+        }
     }
 }

@@ -36,6 +36,7 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
                 Extension.DELAY,
                 Extension.GUARD,
                 Extension.PRIORITY);
+        Extension.refuseInToolData(node, settings, Extension.READ_ARC, Extension.INHIBITOR_ARC, Extension.WEIGHT);
         if (kind == Kind.INHIBITOR && weight == 0) {
             throw node.error("inhibitor " + node + " has weight 0, which editors read in different ways");
         }

@@ -1,5 +1,6 @@
 package org.reachline.language.pnml;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -47,6 +48,8 @@ enum Extension {
     private static final Predicate<String> COLOUR = Pattern.compile("colou?rs?").asMatchPredicate();
     private static final Predicate<String> ABOUT_TOKENS =
             Pattern.compile("(token|tokens|marking|inscription)/$").asPredicate();
+    private static final Predicate<String> ABOUT_ARCS =
+            Pattern.compile("(arc|edge|input|output|pre|post|place)s?/").asPredicate();
     private static final Predicate<String> PAINT = Pattern.compile(
                     "true|(#|0x)?\\p{XDigit}{3,8}|[-\\d.,; ]+|(rgb|hsl|java\\.awt).*|(light|dark)?[ _]?(black|white|gr[ae]y"
                             + "|red|green|blue|yellow|orange|purple|pink|brown|cyan|magenta|transparent)")
@@ -76,6 +79,32 @@ enum Extension {
         for (Extension extension : extensions) {
             extension.refuseUnless(owner, settings, _ -> false);
         }
+    }
+
+    /**
+     * Refuses all extensions in tool data but those that the owner judges itself. Data in one place may speak of a node
+     * in another, with which it cannot be compared.
+     */
+    static void refuseInToolData(Element owner, List<Setting> settings, Extension... judged) {
+        if (settings.stream().allMatch(setting -> setting.tool().isEmpty())) {
+            return;
+        }
+        for (Extension extension : Sets.complementOf(List.of(judged), Extension.class)) {
+            extension.refuseUnless(owner, settings, use -> use.tool().isEmpty() || extension.isHarmlessElsewhere(use));
+        }
+    }
+
+    /** A transition's weight is its chance in a stochastic net, and what is read-only but no arc is locked. */
+    private boolean isHarmlessElsewhere(Setting use) {
+        return switch (this) {
+            case WEIGHT ->
+                use.value().matches("1(\\.0*)?|bold|normal")
+                        || (use.key().equals("weight")
+                                && use.path().contains("transition")
+                                && !ABOUT_ARCS.test(use.path()));
+            case READ_ARC -> use.key().equals("readonly") && !ABOUT_ARCS.test(use.path());
+            default -> false;
+        };
     }
 
     void refuseUnless(Element owner, List<Setting> settings, Predicate<Setting> harmless) {

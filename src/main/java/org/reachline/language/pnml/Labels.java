@@ -8,6 +8,7 @@ import org.reachline.language.diagnostic.ModelException;
 
 /** Which labels mean nothing for behaviour, and why the others that are not read are refused. */
 final class Labels {
+    static final String TOOL_DATA = "toolspecific";
     static final String COLOURED =
             "coloured (symmetric or high-level) nets are not supported; unfold it to a place/transition net";
     static final String TIMED = "timed nets are not supported in PNML; write the net as a .tnces model";
@@ -36,6 +37,12 @@ final class Labels {
     private static final Set<String> NET_DATA =
             Set.of("token", "tokenclass", "definition", "stategroup", "finalmarkings");
 
+    /** What speaks of markings or times without changing the net. */
+    private static final Set<String> ANALYSIS = Set.of("rate", "query", "finalMarking", "finalmarkings");
+
+    /** A font has a weight, and a line may be double. */
+    private static final Set<String> STYLE = Set.of("font", "line", "fill", "stroke", "border");
+
     private static final Map<String, String> REASONS = Map.of(
             "declaration", COLOURED,
             "structure", COLOURED,
@@ -51,6 +58,16 @@ final class Labels {
         return COSMETIC.contains(name);
     }
 
+    static boolean isAnalysis(String name) {
+        return ANALYSIS.contains(name);
+    }
+
+    /** The text of a name or a note is prose, in which no word is a setting. */
+    static boolean isIgnoredInToolData(String parent, String name) {
+        return isAnalysis(name)
+                || (isCosmetic(parent) && (STYLE.contains(name) || name.equals("text") || name.equals("value")));
+    }
+
     static boolean isNetData(String name) {
         return NET_DATA.contains(name) || isCosmetic(name);
     }
@@ -58,7 +75,7 @@ final class Labels {
     /** Refuses a node that has a label other than these and a tool's own data. */
     static void requireOnly(Element node, String... understood) {
         Set<String> names = new HashSet<>(List.of(understood));
-        names.add("toolspecific");
+        names.add(TOOL_DATA);
         node.children().forEach(label -> require(label, names, node.toString()));
     }
 

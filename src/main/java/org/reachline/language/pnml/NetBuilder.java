@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
@@ -45,6 +46,7 @@ final class NetBuilder {
             }
             case "referencePlace", "referenceTransition" -> {
                 Labels.requireOnly(node);
+                Extension.refuse(node, Setting.of(node, Set.of("id", "name", "ref")), Extension.values());
                 declare(node, new Alias(node.required("ref")));
             }
             default -> arcs.add(ArcNode.of(node, counts));

@@ -20,6 +20,7 @@ record PlaceNode(Place place, int capacity) {
         }
         List<Setting> settings = Setting.of(node, ATTRIBUTES);
         Extension.refuse(node, settings, Extension.COLOURS, Extension.DELAY, Extension.FLUID);
+        Extension.refuseInToolData(node, settings, Extension.MARKING, Extension.CAPACITY);
         int tokens = tokens(node, counts);
         Extension.MARKING.refuseUnless(node, settings, use -> use.value().equals(Integer.toString(tokens)));
         int capacity = capacity(node, settings, counts);

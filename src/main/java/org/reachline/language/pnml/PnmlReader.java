@@ -3,7 +3,6 @@ package org.reachline.language.pnml;
 import java.io.InputStream;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Model;
@@ -11,15 +10,6 @@ import org.reachline.model.Model;
 /** Reads a PNML document that holds one place/transition net. */
 public final class PnmlReader {
     private static final Pattern COLOURED_TYPE = Pattern.compile("(?i)symmetricnet|highlevel|hlpn|hlcore|colou?red");
-    private static final Extension[] OF_THE_NET = {
-        Extension.CAPACITY,
-        Extension.PRIORITY,
-        Extension.READ_ARC,
-        Extension.INHIBITOR_ARC,
-        Extension.OTHER_ARC,
-        Extension.COLOURS,
-        Extension.DELAY
-    };
 
     private final XmlCursor xml;
     private final NetBuilder builder = new NetBuilder();
@@ -42,7 +32,7 @@ public final class PnmlReader {
         Element net = null;
         while (xml.nextChild()) {
             if (!xml.name().equals("net")) {
-                xml.skip();
+                xml.seekToolData(() -> toolData(root));
             } else if (net == null) {
                 net = net();
             } else {
@@ -72,25 +62,18 @@ public final class PnmlReader {
             switch (xml.name()) {
                 case "page" -> page(xml.start());
                 case "place", "transition", "arc", "referencePlace", "referenceTransition" -> builder.add(xml.read());
-                case "toolspecific" -> toolData(page, xml.start().attributes().getOrDefault("tool", "a tool"));
-                case String name when Labels.isNetData(name) -> xml.skip();
+                case String name
+                when name.equals(Labels.TOOL_DATA) || Labels.isNetData(name) -> xml.seekToolData(() -> toolData(page));
                 default -> throw Labels.refusal(xml.start(), page.toString());
             }
         }
     }
 
-    /** A tool's data for the whole net may be large, so only the parts that name an extension are kept in memory. */
-    private void toolData(Element page, String tool) throws XMLStreamException {
-        while (xml.nextChild()) {
-            Element start = xml.start();
-            String key = Setting.key(start);
-            boolean named = Stream.of(OF_THE_NET).anyMatch(extension -> extension.isNamedBy(key));
-            Element data = named ? xml.read() : start;
+    private void toolData(Element page) throws XMLStreamException {
+        String tool = Setting.toolOf(xml.start());
+        var _ = xml.scan(List.of(), (data, around) -> {
             Element owner = new Element(page.name(), page.attributes(), "", List.of(), data.location());
-            Extension.refuse(owner, Setting.ofToolData(data, tool), OF_THE_NET);
-            if (!named) {
-                toolData(page, tool);
-            }
-        }
+            Extension.refuseInToolData(owner, Setting.ofToolData(data, around, tool));
+        });
     }
 }

@@ -29,10 +29,20 @@ record Setting(String key, String value, String path, String tool) {
     }
 
     /** Returns the settings in an element of a tool's data, itself included. */
-    static List<Setting> ofToolData(Element data, String tool) {
+    static List<Setting> ofToolData(Element data, List<String> around, String tool) {
         List<Setting> settings = new ArrayList<>();
-        collect(data, Set.of(), "", tool, settings);
+        String path = around.stream().map(name -> key(name) + "/").collect(Collectors.joining());
+        collect(data, Set.of(), path, tool, settings);
         return settings;
+    }
+
+    static String toolOf(Element toolData) {
+        String name = toolData.attributes().getOrDefault("tool", "");
+        return name.isEmpty() ? "a tool" : name;
+    }
+
+    static boolean holdsValue(Element child) {
+        return VALUE_HOLDERS.contains(child.name());
     }
 
     static String key(String name) {
@@ -48,40 +58,36 @@ record Setting(String key, String value, String path, String tool) {
                 : own;
     }
 
-    private static void collect(Element element, Set<String> except, String path, String tool, List<Setting> settings) {
-        if (element.name().equals("toolspecific")) {
-            String name = element.attributes().getOrDefault("tool", "");
-            collectChildren(element, path, name.isEmpty() ? "a tool" : name, settings);
-            return;
-        }
+    private static void collect(
+            Element element, Set<String> except, String path, String outerTool, List<Setting> settings) {
+        boolean startsToolData = element.name().equals(Labels.TOOL_DATA);
+        String tool = startsToolData ? toolOf(element) : outerTool;
         String key = key(element);
-        if (!tool.isEmpty()) {
+        if (startsToolData) {
+            settings.add(new Setting("text", normal(element.text()), path, tool));
+        } else if (!tool.isEmpty()) {
             String value = valueOf(element);
             settings.add(new Setting(key, value.isEmpty() && isFlag(element) ? "true" : value, path, tool));
         }
+        String inner = startsToolData ? path : path + key + "/";
         element.attributes().forEach((name, value) -> {
-            if (!except.contains(name)) {
-                settings.add(new Setting(key(name), normal(value), path + key + "/", tool));
+            boolean isProse = Labels.isCosmetic(element.name()) && VALUE_HOLDERS.contains(name);
+            if (!except.contains(name) && !isProse) {
+                settings.add(new Setting(key(name), normal(value), inner, tool));
             }
         });
-        collectChildren(element, path + key + "/", tool, settings);
-    }
-
-    private static void collectChildren(Element parent, String path, String tool, List<Setting> settings) {
-        parent.children().forEach(child -> collect(child, Set.of(), path, tool, settings));
+        element.children().forEach(child -> collect(child, Set.of(), inner, tool, settings));
     }
 
     private static boolean isFlag(Element element) {
         return !PAIRS.contains(key(element.name()))
-                && element.children().stream().noneMatch(child -> VALUE_HOLDERS.contains(child.name()));
+                && element.children().stream().noneMatch(Setting::holdsValue);
     }
 
     private static String valueOf(Element element) {
         return Stream.concat(
                         Stream.of(element.text(), element.attributes().getOrDefault("value", "")),
-                        element.children().stream()
-                                .filter(child -> VALUE_HOLDERS.contains(child.name()))
-                                .map(Setting::valueOf))
+                        element.children().stream().filter(Setting::holdsValue).map(Setting::valueOf))
                 .map(Setting::normal)
                 .collect(Collectors.joining());
     }

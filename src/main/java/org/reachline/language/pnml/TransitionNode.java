@@ -34,6 +34,7 @@ final class TransitionNode {
                 Extension.COLOURS,
                 Extension.FLUID,
                 Extension.INHIBITOR_ARC);
+        Extension.refuseInToolData(node, settings, Extension.PRIORITY);
         rank = Rank.of(node, settings);
         id = node.required("id");
         location = node.location();

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -33,6 +35,11 @@ final class XmlCursor {
     /** Makes something of a whole document. */
     interface DocumentReader<T> {
         T read(XmlCursor xml) throws XMLStreamException;
+    }
+
+    /** Reads the element just entered to its end. */
+    interface ElementReader {
+        void read() throws XMLStreamException;
     }
 
     private XmlCursor(String file, InputStream content) throws XMLStreamException {
@@ -122,28 +129,70 @@ final class XmlCursor {
         return new Element(name(), attributes, "", List.of(), location());
     }
 
-    /** Reads the element just entered to its end, leaving out what is cosmetic. */
+    /** Reads the element just entered to its end. Of cosmetic labels it keeps only the tools' data. */
     Element read() throws XMLStreamException {
-        return read(new LimitedTotal(Limit.XML_NODE));
+        return read(new LimitedTotal(Limit.XML_NODE), false);
     }
 
-    private Element read(LimitedTotal size) throws XMLStreamException {
+    private Element read(LimitedTotal size, boolean inToolData) throws XMLStreamException {
         Element start = start();
         size.spend(start.words().mapToLong(word -> word.length() + 1L).sum(), start.location());
+        boolean isToolData = inToolData || start.name().equals(Labels.TOOL_DATA);
         StringBuilder text = new StringBuilder();
         List<Element> children = new ArrayList<>();
         while (nextChild(text, size)) {
-            if (Labels.isCosmetic(name())) {
+            if (isToolData && Labels.isIgnoredInToolData(start.name(), name())) {
                 skip();
+            } else if (!isToolData && Labels.isCosmetic(name())) {
+                seekToolData(() -> children.add(read(size, true)));
             } else {
-                children.add(read(size));
+                children.add(read(size, isToolData));
             }
         }
         return new Element(start.name(), start.attributes(), text.toString(), children, start.location());
     }
 
+    /** Moves to the end of the element just entered. At each tool's data in it, the reader takes over for that. */
+    void seekToolData(ElementReader toolData) throws XMLStreamException {
+        if (name().equals(Labels.TOOL_DATA)) {
+            toolData.read();
+        } else if (Labels.isAnalysis(name())) {
+            skip();
+        } else {
+            while (nextChild()) {
+                seekToolData(toolData);
+            }
+        }
+    }
+
+    /**
+     * Reads the tool's data just entered, which may be too large to keep. Passes on each element of it, with its text and
+     * those children that hold its value, and with the names of the elements around it.
+     */
+    Element scan(List<String> around, BiConsumer<Element, List<String>> visitor) throws XMLStreamException {
+        Element start = start();
+        List<String> path =
+                Stream.concat(around.stream(), Stream.of(start.name())).toList();
+        LimitedTotal size = new LimitedTotal(Limit.XML_NODE);
+        StringBuilder text = new StringBuilder();
+        List<Element> values = new ArrayList<>();
+        while (nextChild(text, size)) {
+            if (Labels.isIgnoredInToolData(start.name(), name())) {
+                skip();
+            } else {
+                Element child = scan(path, visitor);
+                if (values.isEmpty() && Setting.holdsValue(child)) {
+                    values.add(child);
+                }
+            }
+        }
+        Element element = new Element(start.name(), start.attributes(), text.toString(), values, start.location());
+        visitor.accept(element, around);
+        return element;
+    }
+
     /** Moves to the end of the element just entered. */
-    void skip() throws XMLStreamException {
+    private void skip() throws XMLStreamException {
         while (nextChild()) {
             skip();
         }

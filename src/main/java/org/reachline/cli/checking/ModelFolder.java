@@ -1,0 +1,96 @@
+package org.reachline.cli.checking;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.reachline.language.ModelReader;
+
+/**
+ * Sorts all that lies below a folder into model files and the rest. Only hidden entries, such as those of version
+ * control, are in no list. What cannot be read counts as a model, so that it gets a result that says so.
+ */
+final class ModelFolder {
+    private static final Pattern MODEL_NAME =
+            Pattern.compile(".*\\.(tnces|pnml)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
+    private final List<Path> models = new ArrayList<>();
+    private final List<Path> otherFiles = new ArrayList<>();
+    private final List<Path> brokenLinks = new ArrayList<>();
+    private final List<Path> repeatedFolders = new ArrayList<>();
+    private final Set<Path> realFolders = new HashSet<>();
+
+    /** Links wait for the real folders, so that a folder goes by its own name if it has one here. */
+    private final Queue<Path> linkedFolders = new ArrayDeque<>();
+
+    ModelFolder(Path folder) throws IOException {
+        search(folder);
+        while (!linkedFolders.isEmpty()) {
+            search(linkedFolders.remove());
+        }
+    }
+
+    /** Returns them in the order of their paths, name by name. */
+    List<Path> models() {
+        return models.stream()
+                .sorted(Comparators.lexicographical(Comparator.<Path>naturalOrder()))
+                .toList();
+    }
+
+    List<Path> otherFiles() {
+        return otherFiles;
+    }
+
+    List<Path> brokenLinks() {
+        return brokenLinks;
+    }
+
+    /** Returns the further paths to folders whose models are listed already. */
+    List<Path> repeatedFolders() {
+        return repeatedFolders;
+    }
+
+    private void search(Path folder) throws IOException {
+        if (!realFolders.add(folder.toRealPath())) {
+            repeatedFolders.add(folder);
+            return;
+        }
+        List<Path> entries;
+        try (Stream<Path> all = Files.list(folder)) {
+            entries = all.filter(entry -> !entry.getFileName().toString().startsWith("."))
+                    .sorted()
+                    .toList();
+        }
+        for (Path entry : entries) {
+            try {
+                sort(entry);
+            } catch (IOException _) {
+                models.add(entry);
+            }
+        }
+    }
+
+    private void sort(Path entry) throws IOException {
+        if (Files.isDirectory(entry)) {
+            if (Files.isSymbolicLink(entry) && Files.isReadable(entry)) {
+                linkedFolders.add(entry);
+            } else {
+                search(entry);
+            }
+        } else if (MODEL_NAME.matcher(entry.getFileName().toString()).matches()
+                || (Files.isRegularFile(entry) && ModelReader.looksLikeNet(entry))) {
+            models.add(entry);
+        } else {
+            (Files.exists(entry) ? otherFiles : brokenLinks).add(entry);
+        }
+    }
+}

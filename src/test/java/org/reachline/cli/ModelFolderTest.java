@@ -1,0 +1,46 @@
+package org.reachline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ModelFolderTest {
+    private static final String DEAD = "module M { place p = 1 } configuration C { instance m : M }";
+    private static final String NET = "<?xml version='1.0'?><pnml><net id='n'><place id='p'/></net></pnml>";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void everyEntryOfAFolderIsCheckedOrNamedAsLeftOut() throws IOException {
+        Path night = Files.createDirectory(folder.resolve("night"));
+        Files.writeString(Files.createDirectory(folder.resolve("ada")).resolve("main.tnces"), DEAD);
+        Files.createSymbolicLink(night.resolve("r1"), Path.of("../ada"));
+        Files.writeString(night.resolve("r2.xml"), NET);
+        try (OutputStream packed = new GZIPOutputStream(Files.newOutputStream(night.resolve("r3")))) {
+            packed.write(NET.getBytes(UTF_8));
+        }
+        Files.createSymbolicLink(night.resolve("r4"), Path.of("../gone"));
+        Files.createSymbolicLink(night.resolve("loop"), Path.of("."));
+        Files.writeString(night.resolve("junit.xml"), "<testsuites/>");
+
+        Run run = Run.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
+                .expect(1);
+
+        assertThat(run.results())
+                .map(result -> night.relativize(Path.of(result.model())).toString())
+                .containsExactly("r1/main.tnces", "r2.xml", "r3");
+        assertThat(run.err())
+                .contains(
+                        "1 broken link: " + night.resolve("r4"),
+                        "1 repeated folder: " + night.resolve("loop"),
+                        "1 other file: " + night.resolve("junit.xml"));
+    }
+}

@@ -29,6 +29,7 @@ import org.reachline.warning.Warning;
  * @param unchecked the old model's findings that the result says nothing about
  * @param newWarnings the warnings that the old model is not known to have, each with only its new subjects
  * @param weakened where the revision asks less of itself, in words
+ * @param undecided what the revision's check has left undecided, named as findings are
  * @param error says why the old model has no verdict, so that a finding may be older than it looks
  */
 @JsonPropertyOrder({"modules", "edits", "new", "known", "fixed"})
@@ -41,20 +42,21 @@ public record Against(
         List<String> unchecked,
         List<Warning> newWarnings,
         List<String> weakened,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
+@JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     /** Whether the revision has broken anything. */
     public enum Verdict {
         NOTHING_NEW,
         NEW,
-        /** Its findings may be old ones, its check ended early, or findings of the old model are unchecked. */
+        /** Its findings may be old ones, its check ended early or left something undecided, or findings of the old model are unchecked. */
         UNSURE
     }
 
-    /** Results that an earlier release stored lack the last three lists. */
+    /** Results that an earlier release stored lack the last four lists. */
     public Against {
         unchecked = Objects.requireNonNullElse(unchecked, List.of());
         newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
         weakened = Objects.requireNonNullElse(weakened, List.of());
+undecided = Objects.requireNonNullElse(undecided, List.of());
     }
 
     /** Returns what the comparison shows, given the status of its result. */
@@ -62,7 +64,7 @@ public record Against(
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;
         }
-        return status == Status.COMPLETE && unchecked.isEmpty() ? Verdict.NOTHING_NEW : Verdict.UNSURE;
+        return status == Status.COMPLETE && unchecked.isEmpty() && undecided.isEmpty() ? Verdict.NOTHING_NEW : Verdict.UNSURE;
     }
 
     /** Results that an earlier release stored list a property by its name alone. */
@@ -105,8 +107,19 @@ public record Against(
                 names(Sets.difference(gone, fixed)),
                 newAmong(warnings(result), warnings(old)),
                 weakened,
-                old instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null);
+                result instanceof Result.Complete complete ? complete.undecidedNames() : List.of(),
+doubtAbout(old, Sets.difference(now, before)));
         return against.addedTo(result);
+    }
+
+    /** Returns why all of some findings, which the old model's result lacks, may be old all the same. */
+    private static @Nullable String doubtAbout(Result old, Set<Finding> fresh) {
+        if (old instanceof Result.Complete earlier
+                && !fresh.isEmpty()
+                && earlier.undecidedNames().containsAll(names(fresh))) {
+            return "undecided: " + String.join(", ", names(fresh));
+        }
+        return old instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null;
     }
 
     private static List<String> names(Set<Finding> findings) {
@@ -142,7 +155,7 @@ public record Against(
                         it.edges(),
                         it.deadlock(),
                         it.configurations(),
-                        it.properties(),
+                        it.properties(), it.undecided(),
                         it.warnings(),
                         it.work(),
                         this);

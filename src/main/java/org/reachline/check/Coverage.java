@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -12,7 +13,8 @@ import org.reachline.model.Configuration;
 final class Coverage {
     private final Map<String, ConfigurationResult> configurations;
     private final Map<String, PropertyResult> properties;
-    private final boolean entersAllOfOld;
+    private final Set<String> undecided;
+private final boolean entersAllOfOld;
     private final ParsedModel parsed;
     private final Map<String, Configuration> nets;
 
@@ -21,12 +23,16 @@ final class Coverage {
         properties = Maps.uniqueIndex(result.properties(), PropertyResult::name);
         entersAllOfOld =
                 old instanceof Result.Complete earlier && result.entered().containsAll(earlier.entered());
-        this.parsed = parsed;
+        undecided = Set.copyOf(result.undecidedNames());
+this.parsed = parsed;
         nets = Maps.uniqueIndex(parsed.model().configurations(), Configuration::name);
     }
 
     boolean rulesOut(Finding absent) {
-        String where = absent.configuration();
+        if (undecided.contains(absent.name())) {
+return false;
+}
+String where = absent.configuration();
         if (absent.kind() == Counterexample.Kind.PROPERTY
                 && Allowance.named(absent.rule()).isEmpty()) {
             return properties.containsKey(absent.rule());
@@ -49,16 +55,10 @@ final class Coverage {
     }
 
     private boolean judges(Allowance property, String configuration) {
-        PropertyResult verdict = properties.get(property.word());
-        if (verdict == null || parsed.findingRules().allows(property, configuration)) {
+        if (!properties.containsKey(property.word()) || parsed.findingRules().allows(property, configuration)) {
             return false;
         }
-        return switch (property) {
-            case NO_INVARIANT_DROPPED -> true;
-            // It is also listed where it fails in one configuration and is undecided in another.
-            case NO_TIME_LOCK -> enters(configuration) && verdict.holds();
-            default -> enters(configuration);
-        };
+        return property == Allowance.NO_INVARIANT_DROPPED || enters(configuration);
     }
 
     private boolean isWaivedAnywhere(String rule) {

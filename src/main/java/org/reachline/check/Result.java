@@ -41,6 +41,8 @@ public sealed interface Result {
     @JsonProperty
     Status status();
 
+    
+
     /** Is null unless the model was compared with an old one. */
     default @Nullable Against against() {
         return null;
@@ -51,6 +53,7 @@ public sealed interface Result {
      *
      * @param edges null where composition cannot give them
      * @param properties empty in a stored result that is older than they are
+     * @param undecided what is missing from the properties, in some configurations or in all
      */
     @JsonIgnoreProperties(value = "status", allowGetters = true)
     record Complete(
@@ -61,10 +64,7 @@ public sealed interface Result {
             boolean deadlock,
             List<ConfigurationResult> configurations,
             List<PropertyResult> properties,
-            List<Warning> warnings,
-            JobWork work,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+@JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided, List<Warning> warnings, JobWork work, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Against against)
             implements Result {
         public Complete(
@@ -77,11 +77,12 @@ public sealed interface Result {
                 List<PropertyResult> properties,
                 List<Warning> warnings,
                 JobWork work) {
-            this(model, job, states, edges, deadlock, configurations, properties, warnings, work, null);
+            this(model, job, states, edges, deadlock, configurations, properties, List.of(), warnings, work, null);
         }
 
         public Complete {
             properties = Objects.requireNonNullElse(properties, List.of());
+undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
         @Override
@@ -103,6 +104,11 @@ public sealed interface Result {
                     .filter(one -> one.states().signum() > 0)
                     .map(ConfigurationResult::name)
                     .collect(Collectors.toSet());
+        }
+
+        /** Returns the names that the undecided would have as findings. */
+        public List<String> undecidedNames() {
+            return undecided.stream().map(open -> open.asFinding().name()).toList();
         }
 
         public Stream<PropertyResult> propertyFailures() {

@@ -1,5 +1,6 @@
 package org.reachline.cluster;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.reachline.task.Progress;
  * @param endedMillis is 0 until the job has ended
  * @param verdicts is empty unless the job is complete
  * @param findings those that the verdicts do not show: failed properties, or all that a job found before it ended early
+ * @param undecided what a complete job has left undecided, named as findings are
  * @param error the start of the result's
  */
 public record JobSummary(
@@ -26,8 +28,13 @@ public record JobSummary(
         Progress progress,
         List<Verdict> verdicts,
         List<String> findings,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Against against,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
-    /** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
+    public JobSummary {
+undecided = Objects.requireNonNullElse(undecided, List.of());
+}
+
+/** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
     public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
 }

@@ -1,5 +1,7 @@
 package org.reachline.report;
 
+import org.reachline.check.Undecided;
+import com.google.common.collect.Streams;
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Multimaps;
@@ -24,7 +26,7 @@ import org.reachline.warning.Warning;
 
 /**
  * Results as JUnit XML: a suite for each model and a case for each configuration and property. A finding is a failure, and a model
- * without a verdict an error. An instance is the suite of one model, and immutable.
+ * or property without a verdict an error. An instance is the suite of one model, and immutable.
  */
 public final class JUnitReport {
     private static final String WHOLE_MODEL = "model";
@@ -55,12 +57,10 @@ public final class JUnitReport {
                 new Suite(
                         result.model(),
                         complete.work().seconds(),
-                        Stream.concat(
-                                        complete.configurations().stream()
-                                                .map(row -> caseOf(row, result.against(), playback)),
-                                        complete.properties().stream()
-                                                .map(property -> caseOf(property, result.against(), playback)))
-                                .toList(),
+                        Streams.concat(
+complete.configurations().stream().map(row -> caseOf(row, result.against(), playback)),
+complete.properties().stream().map(property -> caseOf(property, result.against(), playback)),
+complete.undecided().stream().map(JUnitReport::caseOf)).toList(),
                         complete.warnings().stream().map(Warning::toString).toList());
             case Result.Stopped stopped -> {
                 Counterexample found = stopped.counterexample();
@@ -132,7 +132,7 @@ public final class JUnitReport {
         return new Case(
                 row.name(),
                 mark,
-                AgainstText.age(against, row.findings().stream().map(Finding::of)) + VerdictText.of(row, List.of()),
+                AgainstText.age(against, row.findings().stream().map(Finding::of)) + VerdictText.of(row, List.of(), List.of()),
                 tell(row.findings(), playback));
     }
 
@@ -151,7 +151,11 @@ public final class JUnitReport {
                 name, Mark.FAILURE, failures.getFirst(), (String.join("\n", failures) + "\n\n" + paths).strip());
     }
 
-    private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
+    private static Case caseOf(Undecided open) {
+return new Case("property " + open.asFinding().name(), Mark.ERROR, open.toString(), open.message());
+}
+
+private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
         return String.join("\n", CounterexampleText.tell(counterexamples, TOLD_IN_A_CASE, playback))
                 .strip();
     }

@@ -109,15 +109,16 @@ public final class StatusReport {
         if (job.against() != null) {
             return ", " + AgainstText.verdict(job.against(), job.status());
         }
-        long failing = job.verdicts().stream()
+        String undecided = job.undecided().isEmpty() ? "" : ", " + VerdictText.undecided(job.undecided());
+long failing = job.verdicts().stream()
                 .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
                 .count();
         if (failing > 0) {
-            return ", FINDINGS in " + Words.count(failing, "configuration");
+            return ", FINDINGS in " + Words.count(failing, "configuration") + undecided;
         }
         if (!job.findings().isEmpty()) {
-            return ", FINDINGS: " + Words.some(job.findings());
+            return ", FINDINGS: " + Words.some(job.findings()) + undecided;
         }
-        return job.status() == Status.COMPLETE ? ", ok" : "";
+        return job.status() == Status.COMPLETE && undecided.isEmpty() ? ", ok" : undecided;
     }
 }

@@ -81,7 +81,9 @@ public final class TextReport {
         TextTable table = new TextTable("Configuration", ">States", ">Edges", "Verdict", "Answer");
         ListMultimap<String, Finding> failures = ArrayListMultimap.create();
         result.propertyFailures().forEach(failure -> failures.put(failure.configuration(), Finding.of(failure)));
-        for (ConfigurationResult row : result.configurations()) {
+        ListMultimap<String, String> undecided = ArrayListMultimap.create();
+result.undecided().forEach(open -> undecided.put(open.configuration(), open.name()));
+for (ConfigurationResult row : result.configurations()) {
             List<Finding> failing = failures.get(row.name());
             table.add(
                     row.name(),
@@ -94,9 +96,7 @@ public final class TextReport {
                                     row,
                                     failing.stream()
                                             .map(Finding::rule)
-                                            .distinct()
-                                            .toList()),
-                    origin(row.reuse()));
+                                            .distinct().toList(), undecided.get(row.name())), origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
         addOwnProperties(result);
@@ -104,7 +104,11 @@ public final class TextReport {
             lines.add("");
             VerdictText.failures(property, against).forEach(line -> lines.add("  " + line));
         }
-        addCounterexamples(result);
+        if (!result.undecided().isEmpty()) {
+lines.add("");
+Words.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
+}
+addCounterexamples(result);
         addWarnings(result.warnings());
     }
 

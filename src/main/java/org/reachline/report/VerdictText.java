@@ -18,9 +18,9 @@ public final class VerdictText {
 
     private VerdictText() {}
 
-    /** Whether a result is complete, and nothing was found. */
+    /** Whether a result is complete, and nothing was found or left undecided. */
     public static boolean isClean(Result result) {
-        return result instanceof Result.Complete && Findings.of(result).isEmpty();
+        return result instanceof Result.Complete complete && complete.undecided().isEmpty() && Findings.of(result).isEmpty();
     }
 
     /** Returns a line for each failure of a property, the new ones first. */
@@ -33,8 +33,8 @@ public final class VerdictText {
                 .toList());
     }
 
-    /** The properties that fail in the configuration are given by their names. */
-    static String of(ConfigurationResult configuration, List<String> failing) {
+    /** The properties that fail in the configuration, and those that are undecided there, are given by their names. */
+    static String of(ConfigurationResult configuration, List<String> failing, List<String> undecided) {
         List<String> findings = new ArrayList<>();
         if (isDeadlocked(configuration)) {
             findings.add("DEADLOCK");
@@ -45,7 +45,10 @@ public final class VerdictText {
         if (!failing.isEmpty()) {
             findings.add("FAILS " + Words.some(failing));
         }
-        if (configuration.states().signum() == 0) {
+        if (!undecided.isEmpty()) {
+findings.add("UNDECIDED " + Words.some(undecided));
+}
+if (configuration.states().signum() == 0) {
             findings.addFirst("never entered");
         } else if (findings.isEmpty()) {
             findings.add(configuration.deadlockAllowed() ? "ok, a planned end" : "ok");
@@ -75,7 +78,10 @@ public final class VerdictText {
         if (failed.size() > NAMED_PROPERTIES) {
             findings.add("and " + (failed.size() - NAMED_PROPERTIES) + " more");
         }
-        if (!findings.isEmpty()) {
+        if (!result.undecided().isEmpty()) {
+findings.add(undecided(result.undecidedNames()));
+}
+if (!findings.isEmpty()) {
             return String.join(", ", findings);
         }
         return result.deadlock()
@@ -83,7 +89,11 @@ public final class VerdictText {
                 : "ok, no deadlock and no violated invariant";
     }
 
-    private static boolean isDeadlocked(ConfigurationResult configuration) {
+    static String undecided(List<String> names) {
+return "UNDECIDED: " + Words.some(names);
+}
+
+private static boolean isDeadlocked(ConfigurationResult configuration) {
         return configuration.deadlock() && !configuration.deadlockAllowed();
     }
 }

@@ -4,7 +4,7 @@ import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
 import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
 import { doubt } from "./standing.js";
-import { age, findingLinks, isNew, isPending, judge, propertyFailures } from "./verdicts.js";
+import { age, findingLinks, findingName, isNew, isPending, judge, propertyFailures } from "./verdicts.js";
 
 const MOST_LINKS = 12;
 
@@ -50,6 +50,7 @@ export function jobView(root, job, choice) {
     if (isPending(result)) return false;
     details.replaceChildren(
       counterexamples(job, result, choice),
+      ...section("Undecided", result.undecided, () => undecided(job, result)),
       ...section("Properties", result.properties, () => properties(job, result)),
       ...section("Configurations", result.configurations, () => configurations(job, result)),
       ...section("Warnings", result.warnings, () => list(result.warnings.map(warning))),
@@ -132,11 +133,24 @@ function properties(job, result) {
   return table("properties", ["Property", "Verdict", ""], rows);
 }
 
+function undecidedName({ name, configuration }) {
+  return findingName({ property: name, configuration });
+}
+
+function undecided(job, result) {
+  const rows = result.undecided.map((open) => [
+    rowHeading(undecidedName(open)),
+    verdictBadge(job, { kind: "undecided", words: "undecided" }),
+    warning(open),
+  ]);
+  return table("properties open", ["Property", "Verdict", ""], rows);
+}
+
 function configurations(job, result) {
   const failures = propertyFailures(result).map((failure) => failure.finding);
   const rows = result.configurations.map((row) => [
     rowHeading(row.name),
-    verdictBadge(job, judge(row, failures, result.against)),
+    verdictBadge(job, judge(row, failures, result.against, result.undecided?.map(undecidedName))),
     numberCell(row.states),
     numberCell(row.edges),
     { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source,

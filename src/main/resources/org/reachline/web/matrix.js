@@ -7,7 +7,7 @@ import { findingLinks, isNew, isPending, judge, VERDICTS } from "./verdicts.js";
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
 const MOST_LINKS = 3;
-const WORST_FIRST = ["deadlock", "violated", "property", "known", "ok", "unentered"];
+const WORST_FIRST = ["deadlock", "violated", "property", "undecided", "known", "ok", "unentered"];
 
 export function legend() {
   const entries = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
@@ -68,6 +68,8 @@ function status(job) {
   switch (standing(job)) {
     case "unanswered":
       return badge("violated", job.status);
+    case "undecided":
+      return badge("violated", "undecided");
     case "new":
       return badge("deadlock", `${job.against.new.length} new`);
     case "unsure":
@@ -84,7 +86,7 @@ function status(job) {
 }
 
 function others(job, names) {
-  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.findings, job.against).kind);
+  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.findings, job.against, job.undecided).kind);
   const rest = job.verdicts.filter(({ name }) => !names.has(name)).sort((a, b) => rank(a) - rank(b));
   const fresh = job.findings.filter((finding) => isNew(finding, job.against));
   return element(
@@ -98,7 +100,7 @@ function others(job, names) {
 }
 
 function mark(job, verdict) {
-  const { kind, sign, words, finding } = judge(verdict, job.findings, job.against);
+  const { kind, sign, words, finding } = judge(verdict, job.findings, job.against, job.undecided);
   const title = `${verdict.name}: ${words}, ${count(verdict.states, "state")}`;
   const href = jobAddress(job.job, finding ? { finding } : { configuration: verdict.name });
   // The keyboard reaches the same links on the revision's page, without passing thousands of marks.

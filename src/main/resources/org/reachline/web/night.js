@@ -57,9 +57,9 @@ export function nightView(root, filters) {
     const having = (...standings) => jobs.filter((job) => standings.includes(standing(job)));
     broken.show(having("new"), (job) => findingLinks(job.job, job.against.new, MOST_LINKS));
     errors.show(
-      having("unanswered").filter((job) => job.status !== "cancelled"),
+      having("unanswered", "undecided").filter((job) => job.status !== "cancelled"),
       (job) => [
-        element("a", { href: jobAddress(job.job) }, `${job.status}: ${job.error ?? ""} `),
+        element("a", { href: jobAddress(job.job) }, lack(job)),
         findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
       ],
     );
@@ -75,6 +75,10 @@ export function nightView(root, filters) {
     );
   }
   return () => performance.now() >= restUntil && refresh();
+}
+
+function lack({ status, error = "", undecided }) {
+  return undecided ? `undecided: ${undecided.join(", ")} ` : `${status}: ${error} `;
 }
 
 // Every revision is in exactly one tile.
@@ -93,6 +97,7 @@ function progress(jobs, { nodes, lost }) {
       { className: "tiles" },
       compared ? trouble("new", "with new findings", "deadlock") : trouble("uncompared", "with findings", "deadlock"),
       trouble("unanswered", "without a verdict", "violated"),
+      ifAny("undecided", "undecided", "violated"),
       ifAny("unsure", "unsure", "violated"),
       ifAny("warned", "with new warnings or fewer checks", "violated"),
       compared ? ifAny("uncompared", "with findings, not compared", "known") : "",

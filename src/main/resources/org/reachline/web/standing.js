@@ -7,7 +7,9 @@ export function standing(job) {
   const { status, against } = job;
   if (isPending(job)) return status;
   if (status !== "complete" && status !== "stopped") return "unanswered";
-  if (!against) return status === "stopped" || hasFindings(job) ? "uncompared" : "fine";
+  if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
+  if (job.undecided?.length && !against?.new.length) return "undecided";
+  if (!against) return "fine";
   if (doubt(job)) return "unsure";
   if (against.new.length) return "new";
   return remark(against) ? "warned" : "fine";
@@ -32,6 +34,7 @@ export function doubt({ status, against }) {
   if (against.new.length) return against.error ? "the old model has no verdict, so the findings may be old" : "";
   if (status === "stopped") return "stopped at a known finding, so the rest is not checked";
   if (status !== "complete") return "the check did not finish";
+  if (against.undecided?.length) return `undecided: ${against.undecided.join(", ")}`;
   const unchecked = against.unchecked?.length;
   return unchecked ? `no longer checks ${count(unchecked, "finding")} of the old model` : "";
 }

@@ -7,6 +7,7 @@ export const VERDICTS = {
   deadlock: { sign: "D", words: "deadlock" },
   violated: { sign: "I", words: "invariant violated" },
   property: { sign: "P", words: "property fails" },
+  undecided: { sign: "?", words: "undecided" },
   known: { sign: "D", words: "known from the old model" },
   unentered: { sign: "·", words: "never entered" },
 };
@@ -63,8 +64,10 @@ export function findingsIn({ name, deadlock, deadlock_allowed, violated }, failu
 }
 
 // Returns how to show a configuration, and the finding that it leads to: a new one if there is one.
-export function judge(configuration, failures, against) {
+export function judge(configuration, failures, against, undecided = []) {
   const all = findingsIn(configuration, failures);
+  if (!all.length && undecided.some((name) => name.endsWith(` in ${configuration.name}`)))
+    return { kind: "undecided", ...VERDICTS.undecided };
   if (!all.length) {
     const kind = configuration.states > 0 ? "ok" : "unentered";
     return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };

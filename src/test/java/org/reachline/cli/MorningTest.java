@@ -110,7 +110,7 @@ class MorningTest {
                         List.of(),
                         List.of(),
                         List.of("A.dark", "B.bright"),
-                        List.of(),
+                        List.of(), List.of(),
                         List.of(),
                         List.of(),
                         List.of(),

@@ -1,5 +1,6 @@
 package org.reachline.web;
 
+import org.reachline.testing.UndecidedResults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -118,6 +119,25 @@ class WebPageTest {
         if (server != null) {
             server.close();
         }
+    }
+
+    @Test
+    void whatIsUndecidedIsNotShownAsOk(@TempDir Path data) {
+        try (LocalChecker checker = new LocalChecker(data, 1, 1 << 28)) {
+            add(checker, "open", "open.tnces", """
+                    module Lamp { place lit = 1  transition flash : lit[2, inf] -> lit }
+                    configuration Cell { instance lamp : Lamp }
+                    """);
+        }
+        JOBS.results.put("open", UndecidedResults.withOpenTimeLock(JOBS.results.get("open"), "Cell"));
+
+        open("/");
+        assertThat(find(".errors").getText()).contains("undecided: no_time_lock in Cell");
+        assertThat(find(".tiles").getText()).contains("1\nundecided");
+
+        find(".matrix .mark.undecided[href*=open]").click();
+        assertThat(find("table.open").getText()).contains("no_time_lock in Cell", "memory is short");
+        assertThat(find(".configurations").getText()).contains("undecided");
     }
 
     @Test

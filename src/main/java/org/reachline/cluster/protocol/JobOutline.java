@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.reachline.language.diagnostic.Excerpts;
 /** What a list of jobs shows of a result. The fields are those of {@link JobSummary}. */
 public record JobOutline(
         List<JobSummary.Verdict> verdicts,
-        List<String> findings,
+        List<String> findings, List<String> undecided,
         @Nullable Against against,
         @Nullable String error) {
     public static final JobOutline NONE = ofVerdicts(List.of());
@@ -21,12 +22,14 @@ public record JobOutline(
     private static final int LONGEST_ERROR = 300;
 
     @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
-    public JobOutline {}
+    public JobOutline {
+undecided = Objects.requireNonNullElse(undecided, List.of());
+}
 
     /** Version 1 of the catalog holds only the array of verdicts. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static JobOutline ofVerdicts(List<JobSummary.Verdict> verdicts) {
-        return new JobOutline(verdicts, List.of(), null, null);
+        return new JobOutline(verdicts, List.of(), List.of(), null, null);
     }
 
     public static JobOutline of(Result result) {
@@ -39,11 +42,11 @@ public record JobOutline(
                     complete.propertyFailures()
                             .map(failure -> Finding.of(failure).name())
                             .toList(),
-                    result.against(),
+                    complete.undecidedNames(), result.against(),
                     null);
         }
         String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
         return new JobOutline(
-                List.of(), Findings.of(result).stream().map(Finding::name).toList(), result.against(), error);
+                List.of(), Findings.of(result).stream().map(Finding::name).toList(), List.of(), result.against(), error);
     }
 }

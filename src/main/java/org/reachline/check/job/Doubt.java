@@ -1,0 +1,30 @@
+package org.reachline.check.job;
+
+import org.reachline.language.ParsedModel;
+import org.reachline.model.Configuration;
+import org.reachline.check.Undecided;
+import java.util.Optional;
+import org.reachline.language.text.Allowance;
+import org.reachline.language.text.FindingRules;
+/**
+ * A built-in property or a denied kind of warning that is neither known to fail nor to hold in one configuration.
+ *
+ * @param cause says why it is not decided
+ */
+record Doubt(Allowance what, int configuration, String cause) {
+    /** Returns nothing if the model accepts the doubt, or makes it a finding. */
+    Optional<Undecided> unlessRuled(ParsedModel parsed) {
+        Configuration net = parsed.model().configurations().get(configuration);
+        FindingRules rules = parsed.findingRules();
+        if (what == Allowance.NO_TIME_LOCK
+                && (rules.allows(Allowance.TIME_LOCK_UNDECIDED, net.name())
+                        || rules.denied().contains(Allowance.TIME_LOCK_UNDECIDED))) {
+            return Optional.empty();
+        }
+        return Optional.of(new Undecided(
+                what.word(),
+                net.name(),
+                net.location(),
+                "%s; write 'allow %s in %s' to pass without it".formatted(cause, what.word(), net.name())));
+    }
+}

@@ -1,0 +1,29 @@
+package org.reachline.testing;
+
+import org.reachline.check.Undecided;
+import org.reachline.model.Location;
+import org.reachline.check.Result;
+import java.util.List;
+/** Makes results in which something is undecided, without the large model that this takes. */
+public final class UndecidedResults {
+    private UndecidedResults() {}
+
+    /** Returns the same result with the time locks of a configuration undecided. */
+    public static Result.Complete withOpenTimeLock(Result result, String configuration) {
+        Result.Complete it = (Result.Complete) result;
+        return new Result.Complete(
+                it.model(),
+                it.job(),
+                it.states(),
+                it.edges(),
+                it.deadlock(),
+                it.configurations(),
+                it.properties().stream()
+                        .filter(property -> !property.name().equals("no_time_lock"))
+                        .toList(),
+                List.of(new Undecided("no_time_lock", configuration, Location.NONE, "memory is short")),
+                it.warnings(),
+                it.work(),
+                it.against());
+    }
+}

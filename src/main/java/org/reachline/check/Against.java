@@ -42,7 +42,8 @@ public record Against(
         List<String> unchecked,
         List<Warning> newWarnings,
         List<String> weakened,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     /** Whether the revision has broken anything. */
     public enum Verdict {
         NOTHING_NEW,
@@ -56,7 +57,7 @@ public record Against(
         unchecked = Objects.requireNonNullElse(unchecked, List.of());
         newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
         weakened = Objects.requireNonNullElse(weakened, List.of());
-undecided = Objects.requireNonNullElse(undecided, List.of());
+        undecided = Objects.requireNonNullElse(undecided, List.of());
     }
 
     /** Returns what the comparison shows, given the status of its result. */
@@ -64,7 +65,9 @@ undecided = Objects.requireNonNullElse(undecided, List.of());
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;
         }
-        return status == Status.COMPLETE && unchecked.isEmpty() && undecided.isEmpty() ? Verdict.NOTHING_NEW : Verdict.UNSURE;
+        return status == Status.COMPLETE && unchecked.isEmpty() && undecided.isEmpty()
+                ? Verdict.NOTHING_NEW
+                : Verdict.UNSURE;
     }
 
     /** Results that an earlier release stored list a property by its name alone. */
@@ -108,7 +111,7 @@ undecided = Objects.requireNonNullElse(undecided, List.of());
                 newAmong(warnings(result), warnings(old)),
                 weakened,
                 result instanceof Result.Complete complete ? complete.undecidedNames() : List.of(),
-doubtAbout(old, Sets.difference(now, before)));
+                doubtAbout(old, Sets.difference(now, before)));
         return against.addedTo(result);
     }
 
@@ -155,7 +158,8 @@ doubtAbout(old, Sets.difference(now, before)));
                         it.edges(),
                         it.deadlock(),
                         it.configurations(),
-                        it.properties(), it.undecided(),
+                        it.properties(),
+                        it.undecided(),
                         it.warnings(),
                         it.work(),
                         this);

@@ -1,10 +1,10 @@
 package org.reachline.check;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.Set;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
@@ -14,7 +14,7 @@ final class Coverage {
     private final Map<String, ConfigurationResult> configurations;
     private final Map<String, PropertyResult> properties;
     private final Set<String> undecided;
-private final boolean entersAllOfOld;
+    private final boolean entersAllOfOld;
     private final ParsedModel parsed;
     private final Map<String, Configuration> nets;
 
@@ -24,15 +24,15 @@ private final boolean entersAllOfOld;
         entersAllOfOld =
                 old instanceof Result.Complete earlier && result.entered().containsAll(earlier.entered());
         undecided = Set.copyOf(result.undecidedNames());
-this.parsed = parsed;
+        this.parsed = parsed;
         nets = Maps.uniqueIndex(parsed.model().configurations(), Configuration::name);
     }
 
     boolean rulesOut(Finding absent) {
         if (undecided.contains(absent.name())) {
-return false;
-}
-String where = absent.configuration();
+            return false;
+        }
+        String where = absent.configuration();
         if (absent.kind() == Counterexample.Kind.PROPERTY
                 && Allowance.named(absent.rule()).isEmpty()) {
             return properties.containsKey(absent.rule());

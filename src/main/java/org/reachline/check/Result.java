@@ -41,8 +41,6 @@ public sealed interface Result {
     @JsonProperty
     Status status();
 
-    
-
     /** Is null unless the model was compared with an old one. */
     default @Nullable Against against() {
         return null;
@@ -64,7 +62,11 @@ public sealed interface Result {
             boolean deadlock,
             List<ConfigurationResult> configurations,
             List<PropertyResult> properties,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided, List<Warning> warnings, JobWork work, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided,
+            List<Warning> warnings,
+            JobWork work,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Against against)
             implements Result {
         public Complete(
@@ -82,7 +84,7 @@ public sealed interface Result {
 
         public Complete {
             properties = Objects.requireNonNullElse(properties, List.of());
-undecided = Objects.requireNonNullElse(undecided, List.of());
+            undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
         @Override

@@ -1,8 +1,9 @@
 package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.reachline.model.Location;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
+
 /**
  * A property or a denied kind of warning that a complete check has neither found to fail nor to hold. It is no pass.
  *

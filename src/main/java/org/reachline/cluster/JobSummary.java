@@ -1,9 +1,9 @@
 package org.reachline.cluster;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Status;
@@ -28,13 +28,13 @@ public record JobSummary(
         Progress progress,
         List<Verdict> verdicts,
         List<String> findings,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Against against,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     public JobSummary {
-undecided = Objects.requireNonNullElse(undecided, List.of());
-}
+        undecided = Objects.requireNonNullElse(undecided, List.of());
+    }
 
-/** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
+    /** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
     public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
 }

@@ -51,7 +51,10 @@ public final class AgainstText {
             return "the old model has no verdict, so these may be old: " + Words.some(against.fresh());
         }
         return switch (status) {
-            case COMPLETE -> against.undecided().isEmpty() ? "no longer checked: " + Words.some(against.unchecked()) : "undecided: " + Words.some(against.undecided());
+            case COMPLETE ->
+                against.undecided().isEmpty()
+                        ? "no longer checked: " + Words.some(against.unchecked())
+                        : "undecided: " + Words.some(against.undecided());
             case STOPPED -> "stopped at a known finding, so the rest is not checked";
             default -> "the check did not finish";
         };

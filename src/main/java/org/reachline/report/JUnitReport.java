@@ -1,10 +1,9 @@
 package org.reachline.report;
 
-import org.reachline.check.Undecided;
-import com.google.common.collect.Streams;
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.check.Undecided;
 import org.reachline.model.Model;
 import org.reachline.warning.Warning;
 
@@ -58,9 +58,12 @@ public final class JUnitReport {
                         result.model(),
                         complete.work().seconds(),
                         Streams.concat(
-complete.configurations().stream().map(row -> caseOf(row, result.against(), playback)),
-complete.properties().stream().map(property -> caseOf(property, result.against(), playback)),
-complete.undecided().stream().map(JUnitReport::caseOf)).toList(),
+                                        complete.configurations().stream()
+                                                .map(row -> caseOf(row, result.against(), playback)),
+                                        complete.properties().stream()
+                                                .map(property -> caseOf(property, result.against(), playback)),
+                                        complete.undecided().stream().map(JUnitReport::caseOf))
+                                .toList(),
                         complete.warnings().stream().map(Warning::toString).toList());
             case Result.Stopped stopped -> {
                 Counterexample found = stopped.counterexample();
@@ -132,7 +135,8 @@ complete.undecided().stream().map(JUnitReport::caseOf)).toList(),
         return new Case(
                 row.name(),
                 mark,
-                AgainstText.age(against, row.findings().stream().map(Finding::of)) + VerdictText.of(row, List.of(), List.of()),
+                AgainstText.age(against, row.findings().stream().map(Finding::of))
+                        + VerdictText.of(row, List.of(), List.of()),
                 tell(row.findings(), playback));
     }
 
@@ -152,10 +156,10 @@ complete.undecided().stream().map(JUnitReport::caseOf)).toList(),
     }
 
     private static Case caseOf(Undecided open) {
-return new Case("property " + open.asFinding().name(), Mark.ERROR, open.toString(), open.message());
-}
+        return new Case("property " + open.asFinding().name(), Mark.ERROR, open.toString(), open.message());
+    }
 
-private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
+    private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
         return String.join("\n", CounterexampleText.tell(counterexamples, TOLD_IN_A_CASE, playback))
                 .strip();
     }

@@ -110,7 +110,7 @@ public final class StatusReport {
             return ", " + AgainstText.verdict(job.against(), job.status());
         }
         String undecided = job.undecided().isEmpty() ? "" : ", " + VerdictText.undecided(job.undecided());
-long failing = job.verdicts().stream()
+        long failing = job.verdicts().stream()
                 .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
                 .count();
         if (failing > 0) {

@@ -82,8 +82,8 @@ public final class TextReport {
         ListMultimap<String, Finding> failures = ArrayListMultimap.create();
         result.propertyFailures().forEach(failure -> failures.put(failure.configuration(), Finding.of(failure)));
         ListMultimap<String, String> undecided = ArrayListMultimap.create();
-result.undecided().forEach(open -> undecided.put(open.configuration(), open.name()));
-for (ConfigurationResult row : result.configurations()) {
+        result.undecided().forEach(open -> undecided.put(open.configuration(), open.name()));
+        for (ConfigurationResult row : result.configurations()) {
             List<Finding> failing = failures.get(row.name());
             table.add(
                     row.name(),
@@ -96,7 +96,10 @@ for (ConfigurationResult row : result.configurations()) {
                                     row,
                                     failing.stream()
                                             .map(Finding::rule)
-                                            .distinct().toList(), undecided.get(row.name())), origin(row.reuse()));
+                                            .distinct()
+                                            .toList(),
+                                    undecided.get(row.name())),
+                    origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
         addOwnProperties(result);
@@ -105,10 +108,10 @@ for (ConfigurationResult row : result.configurations()) {
             VerdictText.failures(property, against).forEach(line -> lines.add("  " + line));
         }
         if (!result.undecided().isEmpty()) {
-lines.add("");
-Words.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
-}
-addCounterexamples(result);
+            lines.add("");
+            Words.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
+        }
+        addCounterexamples(result);
         addWarnings(result.warnings());
     }
 

@@ -20,7 +20,9 @@ public final class VerdictText {
 
     /** Whether a result is complete, and nothing was found or left undecided. */
     public static boolean isClean(Result result) {
-        return result instanceof Result.Complete complete && complete.undecided().isEmpty() && Findings.of(result).isEmpty();
+        return result instanceof Result.Complete complete
+                && complete.undecided().isEmpty()
+                && Findings.of(result).isEmpty();
     }
 
     /** Returns a line for each failure of a property, the new ones first. */
@@ -46,9 +48,9 @@ public final class VerdictText {
             findings.add("FAILS " + Words.some(failing));
         }
         if (!undecided.isEmpty()) {
-findings.add("UNDECIDED " + Words.some(undecided));
-}
-if (configuration.states().signum() == 0) {
+            findings.add("UNDECIDED " + Words.some(undecided));
+        }
+        if (configuration.states().signum() == 0) {
             findings.addFirst("never entered");
         } else if (findings.isEmpty()) {
             findings.add(configuration.deadlockAllowed() ? "ok, a planned end" : "ok");
@@ -79,9 +81,9 @@ if (configuration.states().signum() == 0) {
             findings.add("and " + (failed.size() - NAMED_PROPERTIES) + " more");
         }
         if (!result.undecided().isEmpty()) {
-findings.add(undecided(result.undecidedNames()));
-}
-if (!findings.isEmpty()) {
+            findings.add(undecided(result.undecidedNames()));
+        }
+        if (!findings.isEmpty()) {
             return String.join(", ", findings);
         }
         return result.deadlock()
@@ -90,10 +92,10 @@ if (!findings.isEmpty()) {
     }
 
     static String undecided(List<String> names) {
-return "UNDECIDED: " + Words.some(names);
-}
+        return "UNDECIDED: " + Words.some(names);
+    }
 
-private static boolean isDeadlocked(ConfigurationResult configuration) {
+    private static boolean isDeadlocked(ConfigurationResult configuration) {
         return configuration.deadlock() && !configuration.deadlockAllowed();
     }
 }

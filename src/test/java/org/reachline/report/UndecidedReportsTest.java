@@ -1,21 +1,22 @@
 package org.reachline.report;
 
-import java.nio.file.Path;
-import org.reachline.testing.Models;
-import org.reachline.cli.exit.ExitCode;
-import org.reachline.language.ModelReader;
-import org.reachline.cluster.protocol.JobOutline;
-import org.reachline.check.Result;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.reachline.task.CheckOptions;
-import org.junit.jupiter.api.io.TempDir;
-import org.reachline.check.local.LocalChecker;
-import org.reachline.check.Status;
-import org.reachline.check.Against;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.testing.UndecidedResults.withOpenTimeLock;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Against;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.cluster.protocol.JobOutline;
+import org.reachline.language.ModelReader;
+import org.reachline.task.CheckOptions;
+import org.reachline.testing.Models;
 
 /** No report and no exit code takes a result with something undecided for a pass. */
 final class UndecidedReportsTest {
@@ -60,8 +61,10 @@ final class UndecidedReportsTest {
 
     @Test
     void whatIsUndecidedIsNeitherFixedNorSurelyNew() {
-        Against mended = compare(undecided(HEALTHY), HEALTHY, check(LOCKED), LOCKED).against();
-        Against broken = compare(check(LOCKED), LOCKED, undecided(HEALTHY), HEALTHY).against();
+        Against mended =
+                compare(undecided(HEALTHY), HEALTHY, check(LOCKED), LOCKED).against();
+        Against broken =
+                compare(check(LOCKED), LOCKED, undecided(HEALTHY), HEALTHY).against();
 
         assertThat(mended.fixed()).isEmpty();
         assertThat(mended.unchecked()).containsExactly("no_time_lock in Cell");

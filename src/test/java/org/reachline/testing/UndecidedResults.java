@@ -1,9 +1,10 @@
 package org.reachline.testing;
 
+import java.util.List;
+import org.reachline.check.Result;
 import org.reachline.check.Undecided;
 import org.reachline.model.Location;
-import org.reachline.check.Result;
-import java.util.List;
+
 /** Makes results in which something is undecided, without the large model that this takes. */
 public final class UndecidedResults {
     private UndecidedResults() {}

@@ -126,7 +126,8 @@ final class FakeJobs implements JobService {
                 1500,
                 Progress.NONE,
                 outline.verdicts(),
-                outline.findings(), outline.undecided(),
+                outline.findings(),
+                outline.undecided(),
                 outline.against(),
                 outline.error());
     }

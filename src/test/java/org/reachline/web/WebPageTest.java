@@ -1,6 +1,5 @@
 package org.reachline.web;
 
-import org.reachline.testing.UndecidedResults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -39,6 +38,7 @@ import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Progress;
 import org.reachline.testing.Models;
+import org.reachline.testing.UndecidedResults;
 import org.reachline.transport.Credentials;
 
 /** Drives the page in Chromium, over HTTPS. It is skipped where there is no chromedriver, except in CI. */

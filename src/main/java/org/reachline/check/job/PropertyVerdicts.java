@@ -46,7 +46,7 @@ record PropertyVerdicts(
         failures.keySet().removeIf(parsed.findingRules()::allows);
         parsed.findingRules().denied().forEach(kind -> failures.put(kind, denied(kind, warnings)));
         doubts.forEach(doubt -> failures.remove(doubt.what(), List.of()));
-return failures.entrySet().stream()
+        return failures.entrySet().stream()
                 .map(entry -> PropertyResult.of(entry.getKey().word(), entry.getValue()))
                 .toList();
     }

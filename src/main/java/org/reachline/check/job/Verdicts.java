@@ -69,7 +69,14 @@ final class Verdicts {
     }
 
     Result.Complete result(JobLabel label, Work work, BuiltInProperties properties, List<Doubt> doubts) {
-        List<Warning> warnings = Warnings.of(parsed, shares, cycles, doubts.stream().filter(doubt -> doubt.what() == Allowance.NO_TIME_LOCK).map(Doubt::configuration).toList());
+        List<Warning> warnings = Warnings.of(
+                parsed,
+                shares,
+                cycles,
+                doubts.stream()
+                        .filter(doubt -> doubt.what() == Allowance.NO_TIME_LOCK)
+                        .map(Doubt::configuration)
+                        .toList());
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),
@@ -83,14 +90,26 @@ final class Verdicts {
                                         .judge(warnings, doubts).stream(),
                                 OwnProperties.of(parsed, own).stream())
                         .toList(),
-                doubts.stream().flatMap(doubt -> doubt.unlessRuled(parsed).stream()).toList(), warnings, label.timed(work), null);
+                doubts.stream()
+                        .flatMap(doubt -> doubt.unlessRuled(parsed).stream())
+                        .toList(),
+                warnings,
+                label.timed(work),
+                null);
     }
 
     Result.Complete result(JobLabel label, Work work, BuiltInProperties properties, TimeLocks timeLocks) {
-return result(label, work, properties, timeLocks.undecided().stream().map(index -> new Doubt(Allowance.NO_TIME_LOCK, index, "the search for time locks needs more memory")).toList());
-}
+        return result(
+                label,
+                work,
+                properties,
+                timeLocks.undecided().stream()
+                        .map(index ->
+                                new Doubt(Allowance.NO_TIME_LOCK, index, "the search for time locks needs more memory"))
+                        .toList());
+    }
 
-private void add(Share share, List<Counterexample> found, Reuse reuse) {
+    private void add(Share share, List<Counterexample> found, Reuse reuse) {
         String name = parsed.model().configurations().get(shares.size()).name();
         boolean deadlock =
                 found.stream().anyMatch(counterexample -> counterexample.kind() == Counterexample.Kind.DEADLOCK);

@@ -1,7 +1,7 @@
 package org.reachline.cli.exit;
 
-import org.reachline.check.Findings;
 import org.reachline.check.Against;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.report.VerdictText;
 
@@ -30,8 +30,11 @@ public final class ExitCode {
     public static int of(Result result) {
         return switch (result.status()) {
             case COMPLETE, STOPPED -> {
- if (!Findings.of(result).isEmpty()) { yield FOUND; }
- yield VerdictText.isClean(result) ? CLEAN : NO_VERDICT; }
+                if (!Findings.of(result).isEmpty()) {
+                    yield FOUND;
+                }
+                yield VerdictText.isClean(result) ? CLEAN : NO_VERDICT;
+            }
             case INVALID -> BAD_INPUT;
             case QUEUED, RUNNING, REFUSED, FAILED, CANCELLED -> NO_VERDICT;
         };

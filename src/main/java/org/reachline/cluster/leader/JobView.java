@@ -40,7 +40,8 @@ public record JobView(
                 end == null ? 0 : end.endedMillis(),
                 progress,
                 outline.verdicts(),
-                outline.findings(), outline.undecided(),
+                outline.findings(),
+                outline.undecided(),
                 outline.against(),
                 outline.error());
     }

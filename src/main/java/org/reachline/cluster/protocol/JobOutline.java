@@ -1,8 +1,8 @@
 package org.reachline.cluster.protocol;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Finding;
@@ -14,7 +14,8 @@ import org.reachline.language.diagnostic.Excerpts;
 /** What a list of jobs shows of a result. The fields are those of {@link JobSummary}. */
 public record JobOutline(
         List<JobSummary.Verdict> verdicts,
-        List<String> findings, List<String> undecided,
+        List<String> findings,
+        List<String> undecided,
         @Nullable Against against,
         @Nullable String error) {
     public static final JobOutline NONE = ofVerdicts(List.of());
@@ -23,8 +24,8 @@ public record JobOutline(
 
     @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
     public JobOutline {
-undecided = Objects.requireNonNullElse(undecided, List.of());
-}
+        undecided = Objects.requireNonNullElse(undecided, List.of());
+    }
 
     /** Version 1 of the catalog holds only the array of verdicts. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -42,11 +43,16 @@ undecided = Objects.requireNonNullElse(undecided, List.of());
                     complete.propertyFailures()
                             .map(failure -> Finding.of(failure).name())
                             .toList(),
-                    complete.undecidedNames(), result.against(),
+                    complete.undecidedNames(),
+                    result.against(),
                     null);
         }
         String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
         return new JobOutline(
-                List.of(), Findings.of(result).stream().map(Finding::name).toList(), List.of(), result.against(), error);
+                List.of(),
+                Findings.of(result).stream().map(Finding::name).toList(),
+                List.of(),
+                result.against(),
+                error);
     }
 }

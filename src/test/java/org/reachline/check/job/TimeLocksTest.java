@@ -51,8 +51,8 @@ final class TimeLocksTest {
                 .contains("no_time_lock");
         assertThat(large.properties()).extracting(PropertyResult::name).doesNotContain("no_time_lock");
         assertThat(large.warnings()).extracting(Warning::kind).contains(Warning.Kind.TIME_LOCK_UNDECIDED);
-assertThat(small.undecided()).isEmpty();
-assertThat(large.undecidedNames()).containsExactly("no_time_lock in Cell");
+        assertThat(small.undecided()).isEmpty();
+        assertThat(large.undecidedNames()).containsExactly("no_time_lock in Cell");
     }
 
     @ParameterizedTest

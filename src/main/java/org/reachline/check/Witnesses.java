@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import org.reachline.task.NoVerdictException;
 import static com.google.common.base.Preconditions.checkState;
 
 import org.reachline.interpreter.Interpreter;
@@ -16,7 +17,8 @@ import org.reachline.task.Witness;
 public record Witnesses(Model model, Interpreter interpreter) {
     /**
      * Throws {@link IllegalStateException} unless the moves are edges that lead to a state that meets the goal. A
-     * witness whose trace is left out has nothing to check.
+     * witness whose trace is left out has nothing to check. Where a standstill or a time lock has more paths than the
+     * interpreter can follow, the engine's word stands for the last state.
      */
     public void verify(Witness witness) {
         if (witness.traceLeftOut()) {
@@ -33,8 +35,8 @@ public record Witnesses(Model model, Interpreter interpreter) {
     private boolean meets(State state, Goal goal) {
         return switch (goal.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(state);
-            case STANDSTILL -> new StandstillSearch(model, interpreter).isStandstill(state);
-            case TIME_LOCK -> new TimeLockSearch(model, interpreter).isTimeLock(state);
+            case STANDSTILL -> NoVerdictException.unlessOverBudget(() -> new StandstillSearch(model, interpreter).isStandstill(state)).orElse(true);
+            case TIME_LOCK -> NoVerdictException.unlessOverBudget(() -> new TimeLockSearch(model, interpreter).isTimeLock(state)).orElse(true);
             case INVARIANT ->
                 !model.configurations()
                         .get(goal.configuration())

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "replay",
         description =
-                "Fire a trace with the plain interpreter and show each state. Exits with 1 if the trace does not hold.")
+                "Fire a trace with the plain interpreter and show each state. Exits with 1 if the trace does not hold, and with 3 if that cannot be told.")
 final class ReplayCommand implements Callable<Integer> {
     private static final int LIMIT_MEBIBYTES = 256;
 
@@ -60,16 +60,15 @@ final class ReplayCommand implements Callable<Integer> {
         Model model = parsed.model();
         Counterexample claim = file.claim();
         Playback.End end = new Playback(model).play(claim, step -> show(model, step));
-        PropertyReplay shown = end.fault() == null && claim.concernsOwnProperty()
-                ? PropertyReplay.of(parsed, claim, end.moves())
-                : new PropertyReplay(end.fault(), true);
+        PropertyReplay shown = PropertyReplay.of(parsed, claim, end);
         if (shown.fault() != null) {
             print("The trace does not hold: " + shown.fault());
             return ExitCode.FOUND;
         }
         if (!shown.confirmed()) {
-            print(
-                    "Every entry is an edge. What the formula says of all paths is taken on trust, since they have too many states.");
+            print("Every entry is an edge, but the claim is neither confirmed nor refuted:"
++ " it speaks of all paths from a state, and those have too many states to list. Run check to judge it.");
+return ExitCode.NO_VERDICT;
         }
         print("The trace holds. "
                 + (file.query() == null ? Endings.title(claim) : "Its last state satisfies the formula") + ":");

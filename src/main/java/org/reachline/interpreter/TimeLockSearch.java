@@ -1,5 +1,13 @@
 package org.reachline.interpreter;
 
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.reachline.task.NoVerdictException;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,6 +44,14 @@ public final class TimeLockSearch {
     /** Most questions are settled within this many states, for less than the cones cost. */
     private static final int STATES_BEFORE_CONES = 32;
 
+    /** A state that a search holds costs this much work for each byte, which limits its memory. */
+    private static final int WORK_OF_A_BYTE = 6;
+
+    private static final long REMEMBERED_BYTES = 32 << 20;
+
+    /** The loop of the whole net may be as long as the product of those of its parts, so it gets little work. */
+    private static final long WORK_OF_A_WHOLE_LOOP = 4_000_000;
+
     private final Model model;
     private final Interpreter interpreter;
     private final SearchBudget budget;
@@ -55,17 +71,23 @@ public final class TimeLockSearch {
     }
 
     public boolean isTimeLock(State start) {
-        return wayOut(
-                        start,
-                        interpreter,
-                        state -> passing.contains(state) || !isFrozen(state),
-                        seen -> seen == STATES_BEFORE_CONES && hasFrozenCone(start))
-                .map(passing::addAll)
-                .isEmpty();
+        Optional<List<StateChange>> way = wayOut(
+                start,
+                interpreter,
+                state -> passing.contains(state) || !isFrozen(state),
+                seen -> seen == STATES_BEFORE_CONES && hasFrozenCone(start));
+        long room = REMEMBERED_BYTES / State.heapBytes(start.marking().length) - passing.size();
+        way.stream().flatMap(List::stream).limit(Math.max(0, room)).forEach(change -> passing.add(change.appliedTo(start)));
+        return way.isEmpty();
     }
 
     /** Whether a loop stops time from a frozen state on, whatever the rest of the net does. False if it cannot tell. */
     boolean hasFrozenCone(State start) {
+        return frozenCone(start).isPresent();
+    }
+
+    /** Returns an interpreter of a part of the net that has such a loop. Its configuration has the index 0. */
+    private Optional<Interpreter> frozenCone(State start) {
         Configuration configuration = model.configurations().get(start.configuration());
         Net net = interpreter.net(start);
         IntStream due = IntStream.of(net.fallingDue())
@@ -76,12 +98,15 @@ public final class TimeLockSearch {
             Predicate<State> isOut = state -> alone.longestWait(state) > 0
                     || !anyClockRuns(net, state, cone.knownPlaces().stream())
                     || mayBeUrgent(start.configuration(), state, cone.knownPlaces());
-            if (wayOut(new State(0, start.marking(), start.clocks()), alone, isOut, _ -> false)
-                    .isEmpty()) {
-                return true;
+            if (wayOut(inCone(start), alone, isOut, _ -> false).isEmpty()) {
+                return Optional.of(alone);
             }
         }
-        return false;
+        return Optional.empty();
+    }
+
+    private static State inCone(State state) {
+        return new State(0, state.marking(), state.clocks());
     }
 
     /**
@@ -90,27 +115,41 @@ public final class TimeLockSearch {
      *
      * @param hopeless is asked with each new number of states seen whether there is surely none
      */
-    private static Optional<Set<State>> wayOut(
-            State start, Interpreter interpreter, Predicate<State> isOut, IntPredicate hopeless) {
-        Set<State> seen = new HashSet<>();
-        SequencedMap<State, Iterator<Edge>> path = new LinkedHashMap<>();
-        for (State state = start;
-                !isOut.test(state);
-                state = path.lastEntry().getValue().next().target()) {
-            if (seen.add(state)) {
-                if (hopeless.test(seen.size())) {
-                    return Optional.empty();
+    private Optional<List<StateChange>> wayOut(
+            State start, Interpreter stepper, Predicate<State> isOut, IntPredicate hopeless) {
+        if (isOut.test(start)) {
+            return Optional.of(List.of());
+        }
+        Map<StateChange, @Nullable StateChange> parents = new HashMap<>();
+        Deque<StateChange> pending = new ArrayDeque<>(List.of(StateChange.between(start, start)));
+        parents.put(pending.element(), null);
+        AtomicBoolean givenUp = new AtomicBoolean();
+        while (!pending.isEmpty()) {
+            StateChange source = pending.pop();
+            boolean ends = stepper.anyEdge(source.appliedTo(start), edge -> {
+                if (!(edge.move() instanceof Move.Fire)) {
+                    return false;
                 }
-                path.put(state, steps(interpreter, state).iterator());
-            }
-            while (!path.isEmpty() && !path.lastEntry().getValue().hasNext()) {
-                path.pollLastEntry();
-            }
-            if (path.isEmpty()) {
-                return Optional.empty();
+                StateChange target = StateChange.between(start, edge.target());
+                if (parents.containsKey(target)) {
+                    return false;
+                }
+                if (isOut.test(edge.target())) {
+                    return true;
+                }
+                budget.spend(WORK_OF_A_BYTE * target.heapBytes());
+                parents.put(target, source);
+                pending.push(target);
+                givenUp.set(hopeless.test(parents.size()));
+                return givenUp.get();
+            });
+            if (ends) {
+                return givenUp.get()
+                        ? Optional.empty()
+                        : Optional.of(Stream.iterate(source, Objects::nonNull, parents::get).toList());
             }
         }
-        return Optional.of(path.keySet());
+        return Optional.empty();
     }
 
     /** Whether a transition is due at once although some clock has not stopped, and no urgent switch is open. */
@@ -133,35 +172,50 @@ public final class TimeLockSearch {
                         guard -> guard.holds(state.marking()) || !guard.places().allMatch(knownPlaces::get));
     }
 
-    /** Returns the transitions of one loop that a time lock runs into, each of whose steps has one that falls due. */
+    /**
+     * Returns the transitions of one loop that a time lock runs into, each of whose steps has one that falls due. Returns
+     * none if the loop is too long to follow.
+     */
     public List<Transition> loopFrom(State locked) {
-        List<Transition> transitions =
-                model.configurations().get(locked.configuration()).transitions();
-        Map<State, Integer> positions = new HashMap<>();
-        List<List<Transition>> fired = new ArrayList<>();
-        State state = locked;
-        while (positions.putIfAbsent(state, fired.size()) == null) {
-            Edge step = steps(interpreter, state).stream()
-                    .filter(edge -> transitionsOf(edge, transitions).stream().anyMatch(Transition::fallsDue))
-                    .findFirst()
-                    .orElseThrow();
-            fired.add(transitionsOf(step, transitions));
+        List<Transition> transitions = model.configurations().get(locked.configuration()).transitions();
+        Interpreter briefly = interpreter.within(new SearchBudget(WORK_OF_A_WHOLE_LOOP));
+        return NoVerdictException.unlessOverBudget(() -> loop(briefly, locked))
+                .or(() -> NoVerdictException.unlessOverBudget(() -> frozenCone(locked)
+                        .map(alone -> loop(alone.within(new SearchBudget(MOST_WORK)), inCone(locked)))
+                        .orElseGet(() -> loop(interpreter, locked))))
+                .orElse(List.of())
+                .stream()
+                .map(transitions::get)
+                .toList();
+    }
+
+    /** Follows the first such step of each state, and holds only one earlier state, as in Brent's method. */
+    private static List<Integer> loop(Interpreter stepper, State start) {
+        Set<Integer> fired = new LinkedHashSet<>();
+        State landmark = start;
+        State state = start;
+        for (long steps = 1; ; steps++) {
+            Edge step = dueStep(stepper, state);
+            fired.addAll(((Move.Fire) step.move()).transitions());
             state = step.target();
+            if (state.equals(landmark)) {
+                return List.copyOf(fired);
+            }
+            if (Long.bitCount(steps) == 1) {
+                landmark = state;
+                fired.clear();
+            }
         }
-        return fired.stream()
-                .skip(requireNonNull(positions.get(state)))
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
     }
 
-    private static List<Transition> transitionsOf(Edge step, List<Transition> all) {
-        return ((Move.Fire) step.move()).transitions().stream().map(all::get).toList();
-    }
-
-    private static List<Edge> steps(Interpreter interpreter, State state) {
-        return interpreter.edges(state).stream()
-                .filter(edge -> edge.move() instanceof Move.Fire)
-                .toList();
+    private static Edge dueStep(Interpreter stepper, State state) {
+        Net net = stepper.net(state);
+        List<Edge> found = new ArrayList<>();
+        stepper.anyEdge(
+                state,
+                edge -> edge.move() instanceof Move.Fire fire
+                        && fire.transitions().stream().map(net::transition).anyMatch(Transition::fallsDue)
+                        && found.add(edge));
+        return found.getFirst();
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import java.util.function.Consumer;
+import org.reachline.interpreter.SearchBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -28,7 +30,9 @@ import org.reachline.model.State;
 
 /** The plain meaning of each operation, on a small graph that the interpreter lists and the heap holds. */
 public final class InterpretedSets implements ReachableSets {
-    private final Interpreter interpreter;
+    private static final int BYTES_OF_AN_ARC = 100;
+
+private final Interpreter interpreter;
     private final List<State> states = new ArrayList<>();
     private final Map<State, Integer> numbers = new HashMap<>();
     private final List<List<Arc>> leaving = new ArrayList<>();
@@ -38,17 +42,27 @@ public final class InterpretedSets implements ReachableSets {
     /** An edge, or a switch after a longer wait than that of an edge to the same target, which comes before it. */
     private record Arc(int source, Move move, int target) {}
 
-    /** Lists all that is reachable from a state. The interpreter's budget, if it has one, limits that. */
+    /** Lists all that is reachable from a state. */
     public InterpretedSets(Interpreter interpreter, State start) {
-        this.interpreter = interpreter;
+        this(interpreter, start, new SearchBudget(Long.MAX_VALUE));
+    }
+
+    /** Each byte that it holds costs a unit of the budget, beside the interpreter's work. */
+    InterpretedSets(Interpreter plain, State start, SearchBudget budget) {
+        interpreter = plain;
         number(start);
-        for (int source = 0; source < states.size(); source++) {
+        for (int next = 0; next < states.size(); next++) {
+            int source = next;
             State state = states.get(source);
-            for (Edge edge : Iterables.concat(interpreter.edges(state), interpreter.lateSwitches(state))) {
+            Consumer<Edge> list = edge -> {
+                boolean isNew = !lists(edge.target());
+                budget.spend(BYTES_OF_AN_ARC + (isNew ? State.heapBytes(edge.target().marking().length) : 0));
                 Arc arc = new Arc(source, edge.move(), number(edge.target()));
                 leaving.get(source).add(arc);
                 entering.get(arc.target).add(arc);
-            }
+            };
+            plain.within(budget).forEachEdge(state, list);
+            plain.lateSwitches(state).forEach(list);
         }
         sets.put(ALL, where(_ -> true));
     }

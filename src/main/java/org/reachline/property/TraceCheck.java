@@ -84,7 +84,7 @@ public final class TraceCheck {
 
     private boolean list(State start, long work) {
         try {
-            InterpretedSets sets = new InterpretedSets(interpreter.within(new SearchBudget(work)), start);
+            InterpretedSets sets = new InterpretedSets(interpreter, start, new SearchBudget(work));
             listed = sets;
             algebra = new SetAlgebra(sets, new AtomicInteger()::incrementAndGet);
             return true;
@@ -96,7 +96,7 @@ public final class TraceCheck {
     private boolean isUnanswered(Claim.LeadsTo leads) {
         BitSet trigger = possible(leads.trigger(), true);
         BitSet waiting = possible(leads.response(), false);
-        if (trigger.intersects(endless(waiting))) {
+        if (trigger.intersects(endless(waiting)) && !switchesIdly(leads.response())) {
             return true;
         }
         long waits = 0;
@@ -107,6 +107,18 @@ public final class TraceCheck {
             }
         }
         return false;
+    }
+
+    /** Whether the loop only switches, in no time, although the line can neither rest in it nor is cut off from the response. */
+    private boolean switchesIdly(StateFormula response) {
+        return loop != Verdict.Trace.NO_LOOP
+                && moves.subList(loop, last).stream().allMatch(move -> move instanceof Move.Reconfigure && move.delay() == 0)
+                && atRest().nextSetBit(loop) < 0
+                && !possible(StateFormula.existsFinally(response), false).get(last);
+    }
+
+    private BitSet atRest() {
+        return where(state -> interpreter.longestWait(state) == Long.MAX_VALUE);
     }
 
     /** Returns the positions from which the rest of the trace may be the reason why a formula has a value. */
@@ -183,8 +195,7 @@ public final class TraceCheck {
         int first = among.previousClearBit(last) + 1;
         BitSet endless = new BitSet();
         if (loop == Verdict.Trace.NO_LOOP
-                ? where(state -> interpreter.longestWait(state) == Long.MAX_VALUE)
-                        .get(last)
+                ? atRest().get(last)
                 : first <= loop) {
             endless.set(first, last + 1);
         }

@@ -1,5 +1,6 @@
 package org.reachline.report;
 
+import org.reachline.model.Transition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,8 +44,8 @@ public final class Endings {
             return waits(model, end);
         }
         if (counterexample.endsInTimeLock()) {
-            return new TimeLockSearch(model, new Interpreter(model))
-                    .loopFrom(end).stream()
+            List<Transition> loop = new TimeLockSearch(model, new Interpreter(model)).loopFrom(end);
+            return loop.isEmpty() ? List.of("steps go on for ever in no time, in a loop that is too long to list") : loop.stream()
                             .map(transition ->
                                     transition.location() + ": " + transition.name() + " fires for ever, in no time")
                             .toList();

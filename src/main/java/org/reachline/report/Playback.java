@@ -29,8 +29,8 @@ public final class Playback {
     /**
      * Where a playback ended.
      *
-     * @param fault is why the counterexample is none, or null if it holds. What the trace of one of the model's own
-     *     properties shows is left to {@link PropertyReplay}.
+     * @param fault is why the counterexample is none, or null if it holds. Whether it shows a standstill, a time lock or the
+     *     failure of one of the model's own properties takes a search, and is left to {@link PropertyReplay}.
      */
     public record End(
             State state, List<Move> moves, @Nullable String fault) {}
@@ -94,17 +94,9 @@ public final class Playback {
         if (!configuration.name().equals(claim.configuration())) {
             return "the trace ends in " + configuration.name() + ", not in " + claim.configuration();
         }
-        if (claim.concernsOwnProperty()) {
-            return null;
-        }
-        if (claim.endsInStandstill()) {
-            return new StandstillSearch(model, interpreter).isStandstill(end)
-                    ? null
-                    : "the last state is no standstill";
-        }
-        if (claim.endsInTimeLock()) {
-            return new TimeLockSearch(model, interpreter).isTimeLock(end) ? null : "the last state is no time lock";
-        }
+        if (PropertyReplay.appliesTo(claim)) {
+return null;
+}
         return switch (claim.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";
             case PROPERTY ->

@@ -1,5 +1,7 @@
 package org.reachline.task;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,18 @@ public final class NoVerdictException extends RuntimeException {
         super(message);
         this.reason = reason;
         this.witnesses = Witness.withinLimit(witnesses);
+    }
+
+    /** Returns the answer of a search, or nothing if it has spent its budget. */
+    public static <T> Optional<T> unlessOverBudget(Supplier<T> search) {
+        try {
+            return Optional.of(search.get());
+        } catch (NoVerdictException failure) {
+            if (failure.reason != Reason.OVER_BUDGET) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Returns the witnesses of the goals that were met before the task was given up, one for each. */

@@ -60,7 +60,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                 answer.timeLocks()
                         .filter(witness ->
                                 properties.seeksTimeLock(witness.goal().configuration()))
-                        .forEach(witness -> witnesses.add(replayable(witness, model)));
+                        .forEach(witnesses::add);
             } else if (!open.isEmpty()) {
                 TimeLockSample sample = sample(answer, interruption);
                 for (Witness witness :
@@ -75,15 +75,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
         return new TimeLocks(witnesses, List.copyOf(undecided));
     }
 
-    /** Leaves a trace out if the interpreter, which goes state by state, cannot tell that it ends in a time lock. */
-    private static Witness replayable(Witness witness, Model model) {
-        try {
-            new Witnesses(model, new Interpreter(model)).verify(witness);
-            return witness;
-        } catch (NoVerdictException tooManyStates) {
-            return witness.withoutMoves();
-        }
-    }
+    
 
     private static TimeLockSample sample(PartAnswer answer, Runnable interruption) {
         byte[] task = answer.part().canonical().bytes();

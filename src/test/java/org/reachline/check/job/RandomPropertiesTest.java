@@ -57,7 +57,7 @@ final class RandomPropertiesTest {
                         own.stream().filter(property -> !property.holds()).toList()) {
                     Playback.End end = playback.play(failed.counterexample(), _ -> {});
                     assertThat(end.fault()).as("seed %d: %s", seed, failed).isNull();
-                    assertThat(PropertyReplay.of(parsed, failed.counterexample(), end.moves()))
+                    assertThat(PropertyReplay.of(parsed, failed.counterexample(), end))
                             .as("seed %d: %s", seed, failed)
                             .isEqualTo(new PropertyReplay(null, true));
                     loops += failed.counterexample().loop() == null ? 0 : 1;

@@ -1,6 +1,5 @@
 package org.reachline.check;
 
-import org.reachline.task.NoVerdictException;
 import static com.google.common.base.Preconditions.checkState;
 
 import org.reachline.interpreter.Interpreter;
@@ -11,6 +10,7 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.task.Goal;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
 
 /** Holds what an engine claims against the plain interpreter. */
@@ -35,8 +35,12 @@ public record Witnesses(Model model, Interpreter interpreter) {
     private boolean meets(State state, Goal goal) {
         return switch (goal.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(state);
-            case STANDSTILL -> NoVerdictException.unlessOverBudget(() -> new StandstillSearch(model, interpreter).isStandstill(state)).orElse(true);
-            case TIME_LOCK -> NoVerdictException.unlessOverBudget(() -> new TimeLockSearch(model, interpreter).isTimeLock(state)).orElse(true);
+            case STANDSTILL ->
+                NoVerdictException.unlessOverBudget(() -> new StandstillSearch(model, interpreter).isStandstill(state))
+                        .orElse(true);
+            case TIME_LOCK ->
+                NoVerdictException.unlessOverBudget(() -> new TimeLockSearch(model, interpreter).isTimeLock(state))
+                        .orElse(true);
             case INVARIANT ->
                 !model.configurations()
                         .get(goal.configuration())

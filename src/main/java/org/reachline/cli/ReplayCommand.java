@@ -66,9 +66,10 @@ final class ReplayCommand implements Callable<Integer> {
             return ExitCode.FOUND;
         }
         if (!shown.confirmed()) {
-            print("Every entry is an edge, but the claim is neither confirmed nor refuted:"
-+ " it speaks of all paths from a state, and those have too many states to list. Run check to judge it.");
-return ExitCode.NO_VERDICT;
+            print(
+                    "Every entry is an edge, but the claim is neither confirmed nor refuted:"
+                            + " it speaks of all paths from a state, and those have too many states to list. Run check to judge it.");
+            return ExitCode.NO_VERDICT;
         }
         print("The trace holds. "
                 + (file.query() == null ? Endings.title(claim) : "Its last state satisfies the formula") + ":");

@@ -1,7 +1,8 @@
 package org.reachline.interpreter;
 
-import org.reachline.model.State;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.reachline.model.State;
+
 /**
  * A state as the places in which it differs from another of its configuration. A search that holds these needs no memory
  * for the parts of a net that stand still.

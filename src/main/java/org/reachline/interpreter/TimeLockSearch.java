@@ -1,35 +1,30 @@
 package org.reachline.interpreter;
 
-import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.reachline.task.NoVerdictException;
 import java.util.ArrayDeque;
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.task.NoVerdictException;
 
 /**
  * Decides, exactly and for one state at a time, whether it is a time lock: whether steps alone lead from it to no state in
@@ -77,7 +72,10 @@ public final class TimeLockSearch {
                 state -> passing.contains(state) || !isFrozen(state),
                 seen -> seen == STATES_BEFORE_CONES && hasFrozenCone(start));
         long room = REMEMBERED_BYTES / State.heapBytes(start.marking().length) - passing.size();
-        way.stream().flatMap(List::stream).limit(Math.max(0, room)).forEach(change -> passing.add(change.appliedTo(start)));
+        way.stream()
+                .flatMap(List::stream)
+                .limit(Math.max(0, room))
+                .forEach(change -> passing.add(change.appliedTo(start)));
         return way.isEmpty();
     }
 
@@ -146,7 +144,8 @@ public final class TimeLockSearch {
             if (ends) {
                 return givenUp.get()
                         ? Optional.empty()
-                        : Optional.of(Stream.iterate(source, Objects::nonNull, parents::get).toList());
+                        : Optional.of(Stream.iterate(source, Objects::nonNull, parents::get)
+                                .toList());
             }
         }
         return Optional.empty();
@@ -177,7 +176,8 @@ public final class TimeLockSearch {
      * none if the loop is too long to follow.
      */
     public List<Transition> loopFrom(State locked) {
-        List<Transition> transitions = model.configurations().get(locked.configuration()).transitions();
+        List<Transition> transitions =
+                model.configurations().get(locked.configuration()).transitions();
         Interpreter briefly = interpreter.within(new SearchBudget(WORK_OF_A_WHOLE_LOOP));
         return NoVerdictException.unlessOverBudget(() -> loop(briefly, locked))
                 .or(() -> NoVerdictException.unlessOverBudget(() -> frozenCone(locked)

@@ -1,10 +1,7 @@
 package org.reachline.property;
 
-import java.util.function.Consumer;
-import org.reachline.interpreter.SearchBudget;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,12 +14,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.interpreter.SearchBudget;
 import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Formula;
 import org.reachline.model.Move;
@@ -32,7 +31,7 @@ import org.reachline.model.State;
 public final class InterpretedSets implements ReachableSets {
     private static final int BYTES_OF_AN_ARC = 100;
 
-private final Interpreter interpreter;
+    private final Interpreter interpreter;
     private final List<State> states = new ArrayList<>();
     private final Map<State, Integer> numbers = new HashMap<>();
     private final List<List<Arc>> leaving = new ArrayList<>();
@@ -56,7 +55,8 @@ private final Interpreter interpreter;
             State state = states.get(source);
             Consumer<Edge> list = edge -> {
                 boolean isNew = !lists(edge.target());
-                budget.spend(BYTES_OF_AN_ARC + (isNew ? State.heapBytes(edge.target().marking().length) : 0));
+                budget.spend(
+                        BYTES_OF_AN_ARC + (isNew ? State.heapBytes(edge.target().marking().length) : 0));
                 Arc arc = new Arc(source, edge.move(), number(edge.target()));
                 leaving.get(source).add(arc);
                 entering.get(arc.target).add(arc);

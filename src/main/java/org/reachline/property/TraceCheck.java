@@ -112,7 +112,8 @@ public final class TraceCheck {
     /** Whether the loop only switches, in no time, although the line can neither rest in it nor is cut off from the response. */
     private boolean switchesIdly(StateFormula response) {
         return loop != Verdict.Trace.NO_LOOP
-                && moves.subList(loop, last).stream().allMatch(move -> move instanceof Move.Reconfigure && move.delay() == 0)
+                && moves.subList(loop, last).stream()
+                        .allMatch(move -> move instanceof Move.Reconfigure && move.delay() == 0)
                 && atRest().nextSetBit(loop) < 0
                 && !possible(StateFormula.existsFinally(response), false).get(last);
     }
@@ -194,9 +195,7 @@ public final class TraceCheck {
     private BitSet endless(BitSet among) {
         int first = among.previousClearBit(last) + 1;
         BitSet endless = new BitSet();
-        if (loop == Verdict.Trace.NO_LOOP
-                ? atRest().get(last)
-                : first <= loop) {
+        if (loop == Verdict.Trace.NO_LOOP ? atRest().get(last) : first <= loop) {
             endless.set(first, last + 1);
         }
         return endless;

@@ -1,6 +1,5 @@
 package org.reachline.report;
 
-import org.reachline.model.Transition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.model.Transition;
 import org.reachline.warning.Standstill;
 
 /** Says what is wrong with the last state of a counterexample. */
@@ -45,7 +45,9 @@ public final class Endings {
         }
         if (counterexample.endsInTimeLock()) {
             List<Transition> loop = new TimeLockSearch(model, new Interpreter(model)).loopFrom(end);
-            return loop.isEmpty() ? List.of("steps go on for ever in no time, in a loop that is too long to list") : loop.stream()
+            return loop.isEmpty()
+                    ? List.of("steps go on for ever in no time, in a loop that is too long to list")
+                    : loop.stream()
                             .map(transition ->
                                     transition.location() + ": " + transition.name() + " fires for ever, in no time")
                             .toList();

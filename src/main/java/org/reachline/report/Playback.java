@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.KeepLoss;
 import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.StandstillSearch;
-import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -95,8 +93,8 @@ public final class Playback {
             return "the trace ends in " + configuration.name() + ", not in " + claim.configuration();
         }
         if (PropertyReplay.appliesTo(claim)) {
-return null;
-}
+            return null;
+        }
         return switch (claim.kind()) {
             case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";
             case PROPERTY ->

@@ -1,25 +1,26 @@
 package org.reachline.report;
 
-import org.reachline.language.ParsedModel;
-import org.reachline.model.Model;
-import org.jspecify.annotations.Nullable;
-import org.reachline.interpreter.StandstillSearch;
-import org.reachline.task.Verdict;
-import org.reachline.property.TraceCheck;
-import org.reachline.check.Counterexample;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.model.Move;
-import java.util.Objects;
-import org.reachline.model.Property;
-import java.util.Set;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Counterexample;
 import org.reachline.check.EndSearch;
 import org.reachline.interpreter.Interpreter;
-import org.reachline.model.State;
-import java.util.function.IntPredicate;
+import org.reachline.interpreter.SearchBudget;
+import org.reachline.interpreter.StandstillSearch;
 import org.reachline.interpreter.TimeLockSearch;
+import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.Property;
+import org.reachline.model.State;
+import org.reachline.property.TraceCheck;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Verdict;
+
 /**
  * What a trace that has been played shows about a property that speaks of the paths from a state.
  *
@@ -67,8 +68,10 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
             return refuted("the last state is no standstill");
         }
         Set<String> ends = parsed.findingRules().waivedIn().get(Allowance.DEADLOCK);
-        IntPredicate isEnd = index -> ends.contains(model.configurations().get(index).name());
-        return ends.isEmpty() || new EndSearch(interpreter, isEnd, new SearchBudget(EndSearch.MOST_WORK)).mayMissAllEnds(end)
+        IntPredicate isEnd =
+                index -> ends.contains(model.configurations().get(index).name());
+        return ends.isEmpty()
+                        || new EndSearch(interpreter, isEnd, new SearchBudget(EndSearch.MOST_WORK)).mayMissAllEnds(end)
                 ? CONFIRMED
                 : refuted("every path from the last state leads to a planned end");
     }

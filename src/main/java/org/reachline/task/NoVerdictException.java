@@ -1,10 +1,10 @@
 package org.reachline.task;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A task cannot be answered. The message is for the user, and what was found until then still holds. */

@@ -1,14 +1,16 @@
 package org.reachline.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.nio.file.Files;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Collectors;
-import java.nio.file.Path;
-import java.io.IOException;
+
 /** What {@code replay} makes of claims about all paths: it confirms only those that it has checked. */
 final class ReplayClaimsTest {
     private static final String MODES = """
@@ -35,7 +37,8 @@ final class ReplayClaimsTest {
     @Test
     void itDoesIfTheLineCanDoNothingElseOrRests() throws IOException {
         replay(MODES.replace("switch ", "urgent switch "), BACK_AND_FORTH).expect(0);
-        replay(MODES.replace("transition work", "anytime transition work"), BACK_AND_FORTH).expect(0);
+        replay(MODES.replace("transition work", "anytime transition work"), BACK_AND_FORTH)
+                .expect(0);
     }
 
     @Test
@@ -62,7 +65,9 @@ final class ReplayClaimsTest {
                 """;
 
         replay(model, emptyTrace("no_standstill")).expect(0);
-        assertThat(replay(model + "allow deadlock in Off", emptyTrace("no_standstill")).expect(1).out())
+        assertThat(replay(model + "allow deadlock in Off", emptyTrace("no_standstill"))
+                        .expect(1)
+                        .out())
                 .contains("planned end");
     }
 
@@ -88,13 +93,24 @@ final class ReplayClaimsTest {
                 """);
         Path traces = folder.resolve("traces");
 
-        assertThat(Run.of("check", "--cluster=", "--threads=1", "--no-reuse", "--data=" + folder.resolve("data"), "--traces=" + traces, model)
+        assertThat(Run.of(
+                                "check",
+                                "--cluster=",
+                                "--threads=1",
+                                "--no-reuse",
+                                "--data=" + folder.resolve("data"),
+                                "--traces=" + traces,
+                                model)
                         .expect(1)
                         .out())
                 .contains("no_time_lock FAILS");
         try (Stream<Path> files = Files.list(traces)) {
-assertThat(Run.of("replay", model, files.findAny().orElseThrow()).expect(3).out()).contains("Every entry is an edge");
-} }
+            assertThat(Run.of("replay", model, files.findAny().orElseThrow())
+                            .expect(3)
+                            .out())
+                    .contains("Every entry is an edge");
+        }
+    }
 
     private static String instances(String prefix, String module, int count) {
         return IntStream.range(0, count)
@@ -103,7 +119,8 @@ assertThat(Run.of("replay", model, files.findAny().orElseThrow()).expect(3).out(
     }
 
     private static String emptyTrace(String property) {
-        return "{\"kind\": \"property\", \"property\": \"%s\", \"configuration\": \"A\", \"trace\": []}".formatted(property);
+        return "{\"kind\": \"property\", \"property\": \"%s\", \"configuration\": \"A\", \"trace\": []}"
+                .formatted(property);
     }
 
     private Run replay(String model, String trace) throws IOException {

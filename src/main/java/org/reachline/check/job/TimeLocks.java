@@ -13,10 +13,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.reachline.canonical.CanonicalTask;
-import org.reachline.check.Witnesses;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
-import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
 import org.reachline.warning.TimeLockProof;
@@ -74,8 +71,6 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
         }
         return new TimeLocks(witnesses, List.copyOf(undecided));
     }
-
-    
 
     private static TimeLockSample sample(PartAnswer answer, Runnable interruption) {
         byte[] task = answer.part().canonical().bytes();

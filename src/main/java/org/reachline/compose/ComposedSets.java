@@ -20,6 +20,8 @@ import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Formula;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -93,6 +95,11 @@ final class ComposedSets implements ReachableSets {
             members.set(index, get(set).contains(states.get(index)));
         }
         return members;
+    }
+
+    @Override
+    public boolean anyCandidate(Interpreter interpreter, State source, int set, Predicate<Edge> wanted) {
+        return paths.anyCandidate(source, (mode, _) -> get(set).in(mode), wanted);
     }
 
     @Override
@@ -229,6 +236,18 @@ final class ComposedSets implements ReachableSets {
             return asked.stream()
                     .mapToLong(state -> states.contains(state) ? layersWith(layer -> layer.contains(state)) : 0)
                     .toArray();
+        }
+
+        @Override
+        public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
+            return paths.anyCandidate(
+                    source,
+                    (mode, delay) -> delay >= time
+                            ? preimages.states.in(mode)
+                            : forest.intersection(
+                                    states.in(mode),
+                                    layers.get((int) (time - delay) - 1).in(mode)),
+                    wanted);
         }
 
         @Override

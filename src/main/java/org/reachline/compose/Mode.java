@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Relation;
@@ -8,6 +9,7 @@ import org.reachline.compose.layout.LevelLayout;
 import org.reachline.compose.relation.Dynamics;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
+import org.reachline.model.State;
 
 /**
  * One configuration, ready for work on sets. Its sets hold <em>moments</em>: the states of the graph, and the states
@@ -28,6 +30,12 @@ record Mode(
         Relation patient,
         FormulaFilters filters,
         List<MarkedPlaces> marked) {
+    int[] vectorOf(State state) {
+        return layout.levels().stream()
+                .mapToInt(level -> level.value(state.select(Ints.toArray(level.places()))))
+                .toArray();
+    }
+
     int[] declared() {
         return new int[layout.levels().size()];
     }

@@ -4,7 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Images;
+import org.reachline.compose.diagram.Relation;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
@@ -105,13 +109,41 @@ final class SetPaths {
         List<Move> moves = new ArrayList<>();
         State state = start;
         for (TaskSet set : sets) {
-            Edge next = interpreter.edges(state).stream()
-                    .filter(edge -> !edge.leadsOutside() && set.contains(edge.target()))
-                    .findFirst()
-                    .orElseThrow();
-            moves.add(next.move());
-            state = next.target();
+            List<Edge> next = new ArrayList<>();
+            anyCandidate(
+                    state,
+                    (mode, _) -> set.in(mode),
+                    edge -> !edge.leadsOutside() && set.contains(edge.target()) && next.add(edge));
+            moves.add(next.getFirst().move());
+            state = next.getFirst().target();
         }
         return moves;
+    }
+
+    /**
+     * Shows a test the earliest step into the set for its wait, and then every switch, until it accepts one. The steps
+     * are taken as a set, since they can be far too many to list.
+     */
+    boolean anyCandidate(State source, ToIntBiFunction<Mode, Long> targetsAfter, Predicate<Edge> wanted) {
+        return firstStep(source, targetsAfter)
+                        .filter(step -> wanted.test(
+                                new Edge(step, interpreter.follow(source, step).orElseThrow())))
+                        .isPresent()
+                || interpreter.anySwitch(source, wanted);
+    }
+
+    private Optional<Move> firstStep(State source, ToIntBiFunction<Mode, Long> targetsAfter) {
+        Mode mode = task.modes.get(source.configuration());
+        Relation step = mode.dynamics().step();
+        int moment = forest.singleton(mode.vectorOf(source));
+        for (long delay = 0; moment != Forest.EMPTY; delay++) {
+            int targets = targetsAfter.applyAsInt(mode, delay);
+            if (task.images.sources(moment, step, targets) != Forest.EMPTY) {
+                int[] target = forest.first(forest.intersection(task.images.image(moment, step), targets));
+                return Optional.of(new Move.Fire(delay, Images.labels(step, forest.first(moment), target)));
+            }
+            moment = forest.difference(task.images.image(moment, mode.dynamics().tick()), moment);
+        }
+        return Optional.empty();
     }
 }

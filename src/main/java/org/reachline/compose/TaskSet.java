@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
@@ -46,10 +45,7 @@ final class TaskSet implements AutoCloseable {
 
     boolean contains(State state) {
         Mode mode = task.modes.get(state.configuration());
-        int[] vector = mode.layout().levels().stream()
-                .mapToInt(level -> level.value(state.select(Ints.toArray(level.places()))))
-                .toArray();
-        return task.forest.contains(in(mode), vector);
+        return task.forest.contains(in(mode), mode.vectorOf(state));
     }
 
     @Override

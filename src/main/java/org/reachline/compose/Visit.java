@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Images;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Move;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
@@ -37,6 +38,7 @@ final class Visit {
         List<Move> backward = new ArrayList<>();
         Visit visit = this;
         for (; visit.parent != null; visit = visit.parent) {
+            Interruption.poll();
             backward.add(visit.moveFrom(visit.parent.state));
         }
         return new Witness(goal, visit.mode.index(), List.copyOf(backward.reversed()));

@@ -8,10 +8,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
@@ -48,10 +51,15 @@ final class WitnessSearch {
     private final Map<Target, Forest.Root> open = new LinkedHashMap<>();
 
     private final Map<Target, Witness> found = new HashMap<>();
+    private final FiringBudget firings = new FiringBudget();
     private final List<Visit> guidedEnds = new ArrayList<>();
 
     /** For how many goals in a row no path of their own was found. Each halves the work for the next one's. */
     private int freshMisses;
+
+    // The path that was spelt out last. Thousands of goals may end in one state.
+    private @Nullable Witness latest;
+    private @Nullable Visit latestEnd;
 
     WitnessSearch(SymbolicTask task, Reachability reachability) {
         this.task = task;
@@ -194,12 +202,16 @@ final class WitnessSearch {
         if (moments == null || !task.forest.contains(moments.get(), moment)) {
             return false;
         }
-        settle(target, visit.witnessOf(target.goal()));
+        if (latest == null || !Objects.equals(visit, latestEnd)) {
+            latest = visit.witnessOf(target.goal());
+            latestEnd = visit;
+        }
+        settle(target, new Witness(target.goal(), latest.entry(), latest.moves()));
         return true;
     }
 
     private void settle(Target target, Witness witness) {
-        found.put(target, witness);
+        found.put(target, firings.admit(witness));
         requireNonNull(open.remove(target)).close();
     }
 }

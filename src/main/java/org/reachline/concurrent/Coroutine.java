@@ -24,10 +24,11 @@ public final class Coroutine implements AutoCloseable {
 
     /** Runs the code up to its first question. The driver later gets its result, or what it throws. */
     public <T> void start(String name, Supplier<T> code, Consumer<T> then) {
+        Supplier<T> interruptible = Interruption.shared(code);
         Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).start(() -> {
             codeMayRun.acquireUninterruptibly();
             try {
-                T result = code.get();
+                T result = interruptible.get();
                 forDriver = () -> then.accept(result);
             } catch (RuntimeException | Error failure) {
                 forDriver = () -> {

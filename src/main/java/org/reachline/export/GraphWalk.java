@@ -2,9 +2,12 @@ package org.reachline.export;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -20,17 +23,21 @@ import org.reachline.task.Task;
 final class GraphWalk {
     private static final int MOST_BLOCK_STATES = 1024;
 
-    /** A block with about this many edges stays in the processor's cache. */
-    private static final int BLOCK_EDGES = 4096;
+    /** A block of about this size stays in the processor's cache. */
+    private static final int BLOCK_BYTES = 1 << 19;
 
     private final StateNumbers numbers;
     private final GraphWriter writer;
     private final OutputStream output;
-    private final Queue<CompletableFuture<Block>> blocks = new ArrayDeque<>();
+    private final Queue<Expansion> blocks = new ArrayDeque<>();
     private final Queue<CompletableFuture<byte[]>> texts = new ArrayDeque<>();
     private int handedOut;
     private int expanded;
     private long edges;
+    private long bytes;
+
+    /** Some states, and their block unless they have too many edges for one. */
+    private record Expansion(int firstState, Codes states, CompletableFuture<Optional<Block>> block) {}
 
     GraphWalk(StateNumbers numbers, GraphWriter writer, OutputStream output) {
         this.numbers = numbers;
@@ -52,23 +59,40 @@ final class GraphWalk {
                     int first = handedOut;
                     handedOut = Math.min(numbers.size(), first + blockStates());
                     Codes states = numbers.codes(first, handedOut);
-                    blocks.add(CompletableFuture.supplyAsync(() -> makers.get().make(first, states), pool));
+                    blocks.add(new Expansion(
+                            first,
+                            states,
+                            CompletableFuture.supplyAsync(() -> makers.get().make(first, states), pool)));
                 }
-                Block block = blocks.remove().join();
-                int[] targets = numbers.number(block.targets());
-                texts.add(CompletableFuture.supplyAsync(() -> block.spell(writer, targets), pool));
-                expanded += block.edgeEnds().length;
-                edges += targets.length;
-                writeAllBut(inFlight);
+                Expansion next = blocks.remove();
+                Consumer<Block> taker = block -> take(block, pool, inFlight);
+                next.block()
+                        .join()
+                        .ifPresentOrElse(taker, () -> makers.get().makeEach(next.firstState(), next.states(), taker));
+                expanded += next.states().size();
                 onProgress.accept(Progress.ofStates(numbers.size(), numbers.size() - expanded));
             }
             writeAllBut(0);
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
         }
         return edges;
     }
 
+    private void take(Block block, Executor pool, int inFlight) {
+        int[] targets = numbers.number(block.targets());
+        texts.add(CompletableFuture.supplyAsync(() -> block.spell(writer, targets), pool));
+        edges += targets.length;
+        bytes += block.bytes();
+        try {
+            writeAllBut(inFlight);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     private int blockStates() {
-        return Math.clamp(BLOCK_EDGES * (expanded + 1L) / (edges + 1), 1, MOST_BLOCK_STATES);
+        return Math.clamp(BLOCK_BYTES * (expanded + 1L) / (bytes + 1), 1, MOST_BLOCK_STATES);
     }
 
     private void writeAllBut(int left) throws IOException {

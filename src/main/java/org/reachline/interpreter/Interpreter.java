@@ -3,7 +3,6 @@ package org.reachline.interpreter;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -21,9 +21,13 @@ import org.reachline.model.Switch;
 
 /**
  * Gives the edges of a model's states as the language defines them. Idle time is jumped over, so a long timer costs
- * nothing. Firing throws {@link NoVerdictException} if a place would overflow. Thread-safe.
+ * nothing. Firing throws {@link NoVerdictException} if a place would overflow. Its work can be
+ * {@link Interruption interrupted}. Thread-safe.
  */
 public final class Interpreter {
+    /** Each pass over a long wait looks at this many times as many moments as the one before. */
+    private static final int REFINEMENT = 32;
+
     private final Model model;
     private final List<Supplier<Net>> nets;
     private final List<List<Integer>> switchesFrom;
@@ -57,7 +61,10 @@ public final class Interpreter {
         return State.declared(model, model.initial());
     }
 
-    /** Returns the edges that leave a state: steps by rising wait, then switches. */
+    /**
+     * Returns the edges that leave a state: steps by rising wait, then switches. A long wait or a wide step has
+     * billions, so only an interpreter {@link #within} a budget may be asked about a user's model.
+     */
     public List<Edge> edges(State state) {
         return firstEdges(state, Integer.MAX_VALUE);
     }
@@ -86,6 +93,26 @@ public final class Interpreter {
             visitor.accept(edge);
             return false;
         });
+    }
+
+    /**
+     * Shows all edges of a state to a test, some several times, until it accepts one. Those at and just before the bounds
+     * of windows come first, and then ever closer moments, so a long wait is seldom gone through.
+     */
+    public boolean anyEdgeBoundsFirst(State state, Predicate<Edge> wanted) {
+        NavigableSet<Long> bounds = bounds(state);
+        bounds.addAll(bounds.stream().map(bound -> bound - 1).toList());
+        boolean found = anyEdge(state, Waits.among(bounds), wanted);
+        for (long stride = lastMoment(state); !found && stride > 1; ) {
+            stride = Math.ceilDiv(stride, REFINEMENT);
+            found = anyEdge(state, Waits.multiplesOf(stride), wanted);
+        }
+        return found;
+    }
+
+    /** Shows the edges of a state that are switches to a test, until it accepts one. */
+    public boolean anySwitch(State state, Predicate<Edge> wanted) {
+        return anySwitch(state, Waits.ALL, lastMoment(state), wanted);
     }
 
     /**
@@ -140,6 +167,7 @@ public final class Interpreter {
 
     /** Returns the target of the edge with this label, if there is one. The other edges are not computed. */
     public Optional<State> follow(State state, Move move) {
+        Interruption.poll();
         if (move.delay() < 0 || move.delay() > lastMoment(state)) {
             return Optional.empty();
         }
@@ -170,13 +198,12 @@ public final class Interpreter {
                 : follow(state, move);
     }
 
-    /** Whether an edge from a state fires one of some transitions. */
+    /** Whether an edge from a state fires one of some transitions. The edges are not listed. */
     public boolean canFire(State state, List<Integer> transitions) {
-        return anyEdge(
-                state,
-                Waits.among(bounds(state)),
-                edge -> edge.move() instanceof Move.Fire fire
-                        && !Collections.disjoint(fire.transitions(), transitions));
+        return bounds(state).headSet(lastMoment(state), true).stream()
+                .map(delay -> new Moment(net(state), state, delay))
+                .anyMatch(moment ->
+                        new CauseSearch(moment, model.rules().firing(), () -> spend(state)).anyFires(transitions));
     }
 
     /** Follows moves from a state until they end or one is no edge. */
@@ -257,7 +284,7 @@ public final class Interpreter {
     }
 
     /** Shows the edges of a state to a test, until it accepts one. */
-    boolean anyEdge(State state, Predicate<Edge> wanted) {
+    public boolean anyEdge(State state, Predicate<Edge> wanted) {
         return anyEdge(state, Waits.ALL, wanted);
     }
 
@@ -307,7 +334,9 @@ public final class Interpreter {
     }
 
     private void spend(State state) {
-        if (budget != null) {
+        if (budget == null) {
+            Interruption.poll();
+        } else {
             budget.spendOnEdge(model.configurations().get(state.configuration()));
         }
     }

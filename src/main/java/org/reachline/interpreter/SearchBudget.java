@@ -1,5 +1,6 @@
 package org.reachline.interpreter;
 
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Configuration;
 import org.reachline.task.NoVerdictException;
 
@@ -35,6 +36,7 @@ public final class SearchBudget {
 
     /** Throws {@link NoVerdictException} once the work is spent. */
     public void spend(long work) {
+        Interruption.poll();
         interruption.run();
         workLeft -= work;
         if (workLeft < 0) {

@@ -80,7 +80,7 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
         return new TransitionSet(moment.net(), transitions);
     }
 
-    private static BitSet with(BitSet set, int transition) {
+    static BitSet with(BitSet set, int transition) {
         BitSet larger = (BitSet) set.clone();
         larger.set(transition);
         return larger;

@@ -11,6 +11,10 @@ interface Waits {
     /** Returns the shortest one that is at least this long, or {@link Window#NEVER}. */
     long from(long wait);
 
+    static Waits multiplesOf(long stride) {
+        return wait -> wait == Window.NEVER ? wait : Math.ceilDiv(wait, stride) * stride;
+    }
+
     static Waits among(NavigableSet<Long> waits) {
         return wait -> Objects.requireNonNullElse(waits.ceiling(wait), Window.NEVER);
     }

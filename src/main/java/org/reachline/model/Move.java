@@ -1,12 +1,22 @@
 package org.reachline.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 
 /** The label of an edge: a wait, then a step or a switch. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Move {
     long delay();
+
+    /** Returns how many transitions some moves fire between them. */
+    static long firings(List<Move> moves) {
+        return moves.stream().mapToLong(Move::firings).sum();
+    }
+
+    default int firings() {
+        return this instanceof Fire fire ? fire.transitions().size() : 0;
+    }
 
     /** Returns the same step or switch after another wait. */
     default Move withDelay(long delay) {
@@ -17,7 +27,12 @@ public sealed interface Move {
     }
 
     /** Fires a step; its transitions' indexes ascend. */
-    record Fire(long delay, List<Integer> transitions) implements Move {}
+    record Fire(long delay, List<Integer> transitions) implements Move {
+        public Fire {
+            // Traces hold millions of these numbers, which would take five times the room if they were boxed.
+            transitions = ImmutableIntArray.copyOf(transitions).asList();
+        }
+    }
 
     /** Takes the model's switch of this index. */
     record Reconfigure(long delay, int switchIndex) implements Move {}

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A configuration with a marking and clocks. The arrays are never changed after construction. */
 public record State(int configuration, int[] marking, long[] clocks) {
+    private static final long MOST_BYTES_AT_ONCE = 4 << 20;
+
     /** Returns a configuration's declared marking, with all clocks at 0. */
     public static State declared(Model model, int configuration) {
         int[] marking = model.configurations().get(configuration).places().stream()
@@ -15,6 +17,11 @@ public record State(int configuration, int[] marking, long[] clocks) {
     /** Returns about how much of the heap a state with this many places takes in a hash map. */
     public static long heapBytes(int places) {
         return 128 + (long) (Integer.BYTES + Long.BYTES) * places;
+    }
+
+    /** Returns how many states like this one may be held or sent at once: up to a limit, and fewer if they are large. */
+    public int mostAtOnce(int limit) {
+        return Math.clamp(MOST_BYTES_AT_ONCE / heapBytes(marking.length), 1, limit);
     }
 
     /** Returns the tokens and clocks of some places, in their order, as a state of the configuration 0. */

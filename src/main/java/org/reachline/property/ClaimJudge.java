@@ -2,11 +2,13 @@ package org.reachline.property;
 
 import java.math.BigInteger;
 import java.util.List;
+import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
@@ -17,6 +19,7 @@ public final class ClaimJudge {
     private final ReachableSets sets;
     private final Interpreter interpreter;
     private final State initial;
+    private final FiringBudget firings = new FiringBudget();
     private int lastSet = ReachableSets.ALL;
     private int movesLeft = Witness.MAX_MOVES;
 
@@ -34,8 +37,9 @@ public final class ClaimJudge {
     }
 
     private Verdict judge(Claim claim) {
+        Interruption.poll();
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
-            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, movesLeft);
+            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, movesLeft, firings);
             Verdict verdict = switch (claim) {
                 case Claim.Holds holds -> new CtlCheck(algebra, sets, trace).judge(holds.formula());
                 case Claim.LeadsTo leads -> new ResponseCheck(model, algebra, sets, trace).judge(leads);

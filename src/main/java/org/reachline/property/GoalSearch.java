@@ -11,6 +11,7 @@ import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
@@ -125,7 +126,8 @@ public final class GoalSearch {
                         ? 0
                         : sets.members(algebra.somePath(ReachableSets.ALL, set), entries)
                                 .nextSetBit(0));
-        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, start, Witness.MAX_MOVES);
+        TraceBuilder builder =
+                new TraceBuilder(new Interpreter(model), sets, start, Witness.MAX_MOVES, new FiringBudget());
         Verdict.Trace trace = builder.build(() -> builder.goTo(ReachableSets.ALL, set));
         return new Witness(goal, start.configuration(), trace.moves(), trace.path());
     }

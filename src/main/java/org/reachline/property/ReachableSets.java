@@ -4,6 +4,9 @@ import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.reachline.interpreter.Edge;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 
@@ -34,6 +37,14 @@ public interface ReachableSets {
     BitSet members(int set, List<State> states);
 
     /**
+     * Shows edges from a reachable state to a test, until it accepts one. They include a step into a set, if there is one,
+     * and every switch. A method that can count more steps than can be listed must find that step itself.
+     */
+    default boolean anyCandidate(Interpreter interpreter, State source, int set, Predicate<Edge> wanted) {
+        return interpreter.anyEdgeBoundsFirst(source, wanted);
+    }
+
+    /**
      * Returns a short path from a reachable state into the goal, whose states before the last are all in {@code
      * through}. There is such a path, so nothing is returned only if it is too long or too hard to find.
      */
@@ -57,6 +68,11 @@ public interface ReachableSets {
 
         /** Returns the stay from each of some reachable states, which is 0 for those outside the set. */
         long[] from(List<State> states);
+
+        /** Like {@link ReachableSets#anyCandidate}, for a step that begins the longest stay from a state, which is this long. */
+        default boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
+            return interpreter.anyEdgeBoundsFirst(source, wanted);
+        }
 
         @Override
         void close();

@@ -3,35 +3,43 @@ package org.reachline.property;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
 /** Builds one trace from the initial state, piece by piece, with the interpreter and the sets as its guide. Use once. */
 final class TraceBuilder {
-    /** Successors are looked up this many at a time, since the first few nearly always have a useful one. */
-    private static final int LOOKUP_STATES = 256;
-
     private final Interpreter interpreter;
     private final ReachableSets sets;
     private final int maxMoves;
+    private final FiringBudget budget;
     private final List<Move> moves = new ArrayList<>();
-    /** The states from which a round of a loop has begun, with the index of its first move. */
-    private final Map<State, Integer> rounds = new HashMap<>();
+    /**
+     * The digests of the states from which a round of a loop has begun, with the index of its first move. The states of
+     * a long loop in a large net would fill the heap.
+     */
+    private final Map<HashCode, Integer> rounds = new HashMap<>();
 
+    private long firings;
     private State end;
     private int loop = Verdict.Trace.NO_LOOP;
 
@@ -45,7 +53,8 @@ final class TraceBuilder {
         }
     }
 
-    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, int maxMoves) {
+    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, int maxMoves, FiringBudget budget) {
+        this.budget = budget;
         this.interpreter = interpreter;
         this.sets = sets;
         this.maxMoves = maxMoves;
@@ -56,7 +65,9 @@ final class TraceBuilder {
     Verdict.Trace build(Runnable pieces) {
         try {
             pieces.run();
-            return new Verdict.Trace(List.copyOf(moves), loop, Witness.Path.WHOLE);
+            return budget.admit(moves)
+                    ? new Verdict.Trace(List.copyOf(moves), loop, Witness.Path.WHOLE)
+                    : Verdict.Trace.leftOut(Witness.Path.TOO_LONG);
         } catch (LeftOut leftOut) {
             return Verdict.Trace.leftOut(leftOut.why);
         }
@@ -83,24 +94,24 @@ final class TraceBuilder {
     }
 
     void stepInto(int set) {
-        takeOne(interpreter.edges(end), set);
+        takeOne(set, List.of(), _ -> true);
     }
 
     /** Takes a step into a set, or a switch after a wait. */
     void progressInto(int set) {
-        List<Edge> edges = new ArrayList<>(interpreter.edges(end));
-        edges.addAll(interpreter.lateSwitches(end));
-        edges.removeIf(
-                edge -> edge.move() instanceof Move.Reconfigure && edge.move().delay() == 0);
-        takeOne(edges, set);
+        takeOne(set, interpreter.lateSwitches(end), TraceBuilder::progresses);
+    }
+
+    private static boolean progresses(Edge edge) {
+        return edge.move() instanceof Move.Fire || edge.move().delay() > 0;
     }
 
     /** Repeats a round of at least one move until it ends where one has begun. */
     void loop(Runnable round) {
-        while (rounds.putIfAbsent(end, moves.size()) == null) {
+        while (rounds.putIfAbsent(digest(end), moves.size()) == null) {
             round.run();
         }
-        loop = requireNonNull(rounds.get(end));
+        loop = requireNonNull(rounds.get(digest(end)));
     }
 
     /** Goes on until the waits add up to the longest stay from here, which is {@code time}. */
@@ -123,39 +134,61 @@ final class TraceBuilder {
         while (true) {
             List<Edge> path = paths.remove();
             State source = path.isEmpty() ? end : path.getLast().target();
-            List<Edge> edges = new ArrayList<>(interpreter.edges(source));
-            edges.addAll(interpreter.lateSwitches(source));
-            long[] rest = stays.from(Lists.transform(edges, Edge::target));
-            for (int index = 0; index < rest.length; index++) {
-                Edge edge = edges.get(index);
-                if (edge.move().delay() + rest[index] == time) {
-                    List<Edge> longer =
-                            Stream.concat(path.stream(), Stream.of(edge)).toList();
-                    if (edge.move() instanceof Move.Fire || edge.move().delay() > 0) {
-                        return longer;
-                    } else if (seen.add(edge.target())) {
-                        paths.add(longer);
-                    }
-                }
+            Optional<Edge> last = new EdgeSearch(interpreter, source, edges -> {
+                        List<Edge> keeping = keeping(stays, time, edges);
+                        keeping.stream()
+                                .filter(edge -> !progresses(edge) && seen.add(edge.target()))
+                                .forEach(edge -> paths.add(extended(path, edge)));
+                        return keeping.stream().filter(TraceBuilder::progresses).findFirst();
+                    })
+                    .among(
+                            wanted -> stays.anyCandidate(interpreter, source, time, wanted),
+                            interpreter.lateSwitches(source));
+            if (last.isPresent()) {
+                return extended(path, last.orElseThrow());
             }
         }
+    }
+
+    private static List<Edge> keeping(ReachableSets.Stays stays, long time, List<Edge> edges) {
+        long[] rest = stays.from(Lists.transform(edges, Edge::target));
+        return IntStream.range(0, rest.length)
+                .filter(index -> edges.get(index).move().delay() + rest[index] == time)
+                .mapToObj(edges::get)
+                .toList();
+    }
+
+    private static List<Edge> extended(List<Edge> path, Edge edge) {
+        return Stream.concat(path.stream(), Stream.of(edge)).toList();
     }
 
     /** Prefers an edge that closes a loop. */
-    private void takeOne(List<Edge> edges, int set) {
-        edges.sort(Comparator.comparing(edge -> !rounds.containsKey(edge.target())));
-        for (List<Edge> some : Lists.partition(edges, LOOKUP_STATES)) {
-            int found = sets.members(set, Lists.transform(some, Edge::target)).nextSetBit(0);
-            if (found >= 0) {
-                take(some.get(found));
-                return;
-            }
+    private void takeOne(int set, List<Edge> further, Predicate<Edge> allowed) {
+        take(new EdgeSearch(interpreter, end, edges -> {
+                    List<Edge> into = sets.members(set, Lists.transform(edges, Edge::target)).stream()
+                            .mapToObj(edges::get)
+                            .filter(allowed)
+                            .toList();
+                    return into.stream()
+                            .filter(edge -> rounds.containsKey(digest(edge.target())))
+                            .findFirst()
+                            .or(() -> into.stream().findFirst());
+                })
+                .among(wanted -> sets.anyCandidate(interpreter, end, set, wanted), further)
+                .orElseThrow(() -> new IllegalStateException("no edge leads where the sets of a property say")));
+    }
+
+    private static HashCode digest(State state) {
+        Hasher hasher = Hashing.murmur3_128().newHasher().putInt(state.configuration());
+        for (int place = 0; place < state.marking().length; place++) {
+            hasher.putInt(state.marking()[place]).putLong(state.clocks()[place]);
         }
-        throw new IllegalStateException("no edge leads where the sets of a property say");
+        return hasher.hash();
     }
 
     private void take(Edge edge) {
-        if (moves.size() >= maxMoves) {
+        firings += edge.move().firings();
+        if (moves.size() >= maxMoves || firings > budget.room()) {
             throw new LeftOut(Witness.Path.TOO_LONG);
         }
         moves.add(edge.move());

@@ -53,7 +53,7 @@ public final class RandomWalk {
     public boolean step() {
         State next = stepsInVain < REMEMBERED_STEPS ? takeOrdinaryStep(state()) : null;
         if (next == null) {
-            List<Successors.Edge> edges = successors.of(state(), MOST_EDGES);
+            List<Successors.Edge> edges = successors.some(state(), MOST_EDGES);
             if (edges.isEmpty()) {
                 position = Math.floorMod(position - random.nextInt(1, REMEMBERED_STEPS), REMEMBERED_STEPS);
                 return false;
@@ -73,10 +73,9 @@ public final class RandomWalk {
         int configuration = source.configuration();
         Stepper stepper = steppers[configuration];
         steps.clear();
-        stepper.visitSteps(source, nets.isUrgent(configuration, source.marking()), (wait, transitions, count) -> {
-            if (!nets.get(configuration).anytime(transitions[0])) {
-                steps.add(new Step(wait, Arrays.copyOf(transitions, count)));
-            }
+        boolean urgent = nets.isUrgent(configuration, source.marking());
+        stepper.visitSteps(source, urgent, Stepper.Selection.WITHOUT_ANYTIME, (wait, transitions, count) -> {
+            steps.add(new Step(wait, Arrays.copyOf(transitions, count)));
             return steps.size() < MOST_EDGES;
         });
         if (steps.isEmpty()) {

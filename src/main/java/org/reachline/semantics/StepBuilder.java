@@ -3,6 +3,7 @@ package org.reachline.semantics;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 
@@ -11,6 +12,8 @@ import org.reachline.model.Transition.Take;
  * forced transitions once. One thread uses it at a time.
  */
 final class StepBuilder {
+    private static final int DECISIONS_PER_POLL = 256;
+
     private final Net net;
     private final int[] members;
     private final boolean[] isMember;
@@ -24,6 +27,7 @@ final class StepBuilder {
     private final long[] undecidedDemand;
     private final BitSet pendingRanks = new BitSet();
     private int candidateCount;
+    private int decisions;
 
     private int[] marking = {};
     private final Predicate<Take> inWindow;
@@ -128,6 +132,9 @@ final class StepBuilder {
 
     /** Decides the candidates from an index on. Leaving one out is tried only if later ones could crowd it out. */
     private boolean decide(int from, Completion visitor) {
+        if (++decisions % DECISIONS_PER_POLL == 0) {
+            Interruption.poll();
+        }
         int sizeBefore = size;
         boolean more = true;
         int index = from;

@@ -8,7 +8,8 @@ import org.reachline.model.Transition.Take;
  *
  * <p>A forced transition with a timed arc joins a step only while its window is open, and steps are maximal. So such an
  * arc divides a guard: the same start is completed again on each side of each of its bounds. The guards that one set of
- * transitions is listed with never overlap.
+ * transitions is listed with never overlap. A bound with only one side of any interest stays out of the guard, which
+ * would else grow by an interval for each receiver of an event.
  */
 public final class StepRelation {
     private static final int NO_PLACE = -1;
@@ -16,6 +17,8 @@ public final class StepRelation {
     private final Net net;
     private final StepBuilder builder;
     private final ClockGuard guard = new ClockGuard();
+    /** The guard, and the sides of the bounds that stay out of it. */
+    private final ClockGuard known = new ClockGuard();
 
     /** A bound that the guard leaves undecided: the values below it differ from the others. */
     private int dividedPlace = NO_PLACE;
@@ -27,7 +30,7 @@ public final class StepRelation {
         /** Takes the first {@code count} transitions. */
         void step(ClockGuard guard, int[] transitions, int count);
 
-        /** Whether steps under one side of a divided guard are of any interest. */
+        /** Whether any moment of interest lies on one side of a divided guard. The steps are right only for those. */
         boolean wants(ClockGuard guard);
     }
 
@@ -54,6 +57,7 @@ public final class StepRelation {
         }
         if (pushed == start.length) {
             guard.restrictTo(net, start);
+            known.restrictTo(net, start);
             complete(visitor);
         }
         for (; pushed > 0; pushed--) {
@@ -67,17 +71,33 @@ public final class StepRelation {
         int place = dividedPlace;
         long value = dividingValue;
         if (place != NO_PLACE) {
-            completeWithin(place, 0, value - 1, visitor);
-            completeWithin(place, value, Long.MAX_VALUE, visitor);
+            boolean below = wants(place, 0, value - 1, visitor);
+            boolean above = wants(place, value, Long.MAX_VALUE, visitor);
+            if (below) {
+                completeWithin(place, 0, value - 1, above, visitor);
+            }
+            if (above) {
+                completeWithin(place, value, Long.MAX_VALUE, below, visitor);
+            }
         }
     }
 
-    private void completeWithin(int place, long low, long high, Visitor visitor) {
+    private boolean wants(int place, long low, long high, Visitor visitor) {
         guard.push(place, low, high);
-        if (visitor.wants(guard)) {
-            complete(visitor);
-        }
+        boolean wanted = visitor.wants(guard);
         guard.truncate(guard.size() - 1);
+        return wanted;
+    }
+
+    private void completeWithin(int place, long low, long high, boolean guarded, Visitor visitor) {
+        int guardSize = guard.size();
+        if (guarded) {
+            guard.push(place, low, high);
+        }
+        known.push(place, low, high);
+        complete(visitor);
+        known.truncate(known.size() - 1);
+        guard.truncate(guardSize);
     }
 
     private boolean completed(int[] transitions, int count, Visitor visitor) {
@@ -89,8 +109,8 @@ public final class StepRelation {
 
     /** The answer does not matter if the guard leaves it open, since the start is then completed again. */
     private boolean inWindow(Take take) {
-        long least = guard.least(take.place());
-        long greatest = guard.greatest(take.place());
+        long least = known.least(take.place());
+        long greatest = known.greatest(take.place());
         if (greatest < take.earliest() || least > take.latest()) {
             return false;
         }

@@ -8,6 +8,9 @@ import org.reachline.task.NoVerdictException;
 
 /** Lists and fires the steps of one configuration. One thread uses it at a time. */
 public final class Stepper {
+    /** Steps are visited at every moment of a wait up to this long, even if only some are asked for. */
+    static final int SHORT_WAIT = 64;
+
     private final Net net;
     private final StepBuilder builder;
 
@@ -22,6 +25,14 @@ public final class Stepper {
     private long horizon;
     private long[] clocks = {};
     private long wait;
+
+    /** Which of a state's steps are visited. */
+    enum Selection {
+        ALL,
+        WITHOUT_ANYTIME,
+        /** In a long wait, those at the bounds of the starters' windows and at its end. */
+        AT_BOUNDS
+    }
 
     public Stepper(Net net) {
         this.net = net;
@@ -38,19 +49,26 @@ public final class Stepper {
 
     /** Likewise, but with no wait if an {@code urgent} switch is open. */
     public long visitSteps(State state, boolean urgent, StepVisitor visitor) {
+        return visitSteps(state, urgent, Selection.ALL, visitor);
+    }
+
+    long visitSteps(State state, boolean urgent, Selection selection, StepVisitor visitor) {
         starterCount = 0;
         firstOpening = Waits.FOREVER;
         lastClosing = 0;
         horizon = urgent ? 0 : Waits.FOREVER;
         for (int transition : net.spontaneous()) {
-            consider(transition, state.marking(), state.clocks());
+            if (selection != Selection.WITHOUT_ANYTIME || !net.anytime(transition)) {
+                consider(transition, state.marking(), state.clocks());
+            }
         }
         boolean more = starterCount > 0;
         builder.moveTo(state.marking());
         clocks = state.clocks();
         StepBuilder.Completion completion = (transitions, count) -> visitor.step(wait, transitions, count);
         long lastWait = more && horizon == Waits.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
-        for (wait = firstOpening; more && wait <= lastWait; wait = nextWait()) {
+        boolean jumps = selection == Selection.AT_BOUNDS && lastWait - firstOpening > SHORT_WAIT;
+        for (wait = firstOpening; more && wait <= lastWait; wait = jumps ? nextBound(lastWait) : nextWait()) {
             more = start(0, completion);
         }
         return horizon;
@@ -120,6 +138,16 @@ public final class Stepper {
             if (closings[index] > wait) {
                 next = Math.min(next, Math.max(openings[index], wait + 1));
             }
+        }
+        return next;
+    }
+
+    /** Returns the next wait at which a starter opens or closes, or the last, and after that {@link Waits#FOREVER}. */
+    private long nextBound(long lastWait) {
+        long next = wait < lastWait ? lastWait : Waits.FOREVER;
+        for (int index = 0; index < starterCount; index++) {
+            long bound = openings[index] > wait ? openings[index] : closings[index];
+            next = bound > wait ? Math.min(next, bound) : next;
         }
         return next;
     }

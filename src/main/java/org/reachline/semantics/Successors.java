@@ -24,11 +24,23 @@ public final class Successors {
 
     /** Returns the edges that leave a state, but no more than the limit. */
     public List<Edge> of(State state, int limit) {
+        return list(state, limit, Stepper.Selection.ALL);
+    }
+
+    /**
+     * Returns edges for a walk to choose from, and fewer than the limit if the states are large. A long wait gives only
+     * those at its bounds, since its first moments would crowd out what falls due at its end.
+     */
+    public List<Edge> some(State state, int limit) {
+        return list(state, state.mostAtOnce(limit), Stepper.Selection.AT_BOUNDS);
+    }
+
+    private List<Edge> list(State state, int limit, Stepper.Selection selection) {
         List<Edge> edges = new ArrayList<>();
         Stepper stepper = steppers[state.configuration()];
         int places = state.marking().length;
         long horizon = stepper.visitSteps(
-                state, nets.isUrgent(state.configuration(), state.marking()), (wait, transitions, count) -> {
+                state, nets.isUrgent(state.configuration(), state.marking()), selection, (wait, transitions, count) -> {
                     State target = new State(state.configuration(), new int[places], new long[places]);
                     stepper.fire(state, wait, transitions, count, target);
                     edges.add(new Edge(Edge.STEP, transitions[0], target));
@@ -39,7 +51,8 @@ public final class Successors {
             if (declaration.target() != Switch.OUTSIDE && declaration.guard().holds(state.marking())) {
                 Switcher switcher = nets.switcher(index);
                 long lastWait = switcher.lastWait(state, horizon);
-                for (long wait = 0; wait <= lastWait && edges.size() < limit; wait++) {
+                long stride = selection == Stepper.Selection.AT_BOUNDS && lastWait > Stepper.SHORT_WAIT ? lastWait : 1;
+                for (long wait = 0; wait <= lastWait && edges.size() < limit; wait += stride) {
                     edges.add(new Edge(index, 0, switcher.take(state, wait)));
                 }
             }

@@ -30,6 +30,9 @@ public sealed interface SetOrder {
 
     record Compute(int set, SetOperation operation) implements SetOrder {}
 
+    /** Stands for a {@link SetOperation.Marking}, with its formulas as {@link org.reachline.canonical.FormulaBytes}. */
+    record Select(int set, byte[] formulas) implements SetOrder {}
+
     record Release(int set) implements SetOrder {}
 
     /** Makes a set of all states, each with the time of its longest stay {@code within} another. */

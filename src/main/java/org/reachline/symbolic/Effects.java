@@ -15,10 +15,16 @@ final class Effects {
 
     private static final ClockGuard NO_GUARD = new ClockGuard();
 
+    // What the parts of an effect take of the heap. A wide step has thousands.
+    private static final long WINDOW_BYTES = 64;
+    private static final long RESET_BYTES = 24;
+
+    private final MemoryAccount memory;
     private final Instances<Effect> effects;
     private final Instances<int[]> steps;
 
     Effects(MemoryAccount memory) {
+        this.memory = memory;
         effects = new Instances<>(memory);
         steps = new Instances<>(memory);
         ofStep(NO_GUARD, List.of());
@@ -43,6 +49,7 @@ final class Effects {
     /** Returns the positive number of the first {@code count} transitions. */
     int numberOfStep(int[] transitions, int count) {
         if (steps.find(transitions, 0, count) == null) {
+            memory.take((long) Integer.BYTES * count);
             steps.add(Arrays.copyOf(transitions, count));
         }
         return steps.lastId();
@@ -67,6 +74,7 @@ final class Effects {
             effects.write(reset.marked() ? reset.place() : ~reset.place());
         }
         if (effects.find() == null) {
+            memory.take(WINDOW_BYTES * guard.size() + RESET_BYTES * resets.size());
             Effect.Window[] windows = new Effect.Window[guard.size()];
             Arrays.setAll(
                     windows,

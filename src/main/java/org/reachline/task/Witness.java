@@ -19,13 +19,19 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
     /** The most moves that the traces of one task, or of one result, have between them. */
     public static final int MAX_MOVES = 250_000;
 
+    /**
+     * The most transitions that those moves fire. The name of each has at least three characters, so a result has no room
+     * for more.
+     */
+    public static final int MAX_FIRINGS = 5_400_000;
+
     /** Stands for at least one of the task's entries. It is no configuration's index. */
     public static final int UNKNOWN_ENTRY = -1;
 
     /** Whether the moves are there, or why not. */
     public enum Path {
         WHOLE,
-        /** It would exceed the limit on moves. */
+        /** It would exceed the limit on moves or on firings. */
         TOO_LONG,
         /** The search for it ran out of memory or time, so another may find it. */
         NOT_FOUND
@@ -57,17 +63,24 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
     /** Returns the same witnesses in the same order, of which the shortest keep their traces, up to the limit. */
     public static List<Witness> withinLimit(List<Witness> witnesses) {
         List<Witness> limited = new ArrayList<>(witnesses);
+        long[] ownFirings = witnesses.stream()
+                .mapToLong(witness -> Move.firings(witness.moves))
+                .toArray();
         List<Integer> shortestFirst = IntStream.range(0, limited.size())
                 .boxed()
-                .sorted(Comparator.comparingInt(
-                        index -> limited.get(index).moves.size()))
+                .sorted(Comparator.<Integer>comparingInt(
+                                index -> limited.get(index).moves.size())
+                        .thenComparingLong(index -> ownFirings[index]))
                 .toList();
         long moves = 0;
+        long firings = 0;
         for (int index : shortestFirst) {
             Witness witness = limited.get(index);
-            moves += witness.moves.size();
-            if (moves > MAX_MOVES) {
+            if (moves + witness.moves.size() > MAX_MOVES || firings + ownFirings[index] > MAX_FIRINGS) {
                 limited.set(index, witness.withoutMoves());
+            } else {
+                moves += witness.moves.size();
+                firings += ownFirings[index];
             }
         }
         return List.copyOf(limited);

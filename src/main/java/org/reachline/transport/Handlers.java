@@ -33,7 +33,7 @@ public final class Handlers {
     public void deliver(Topic topic, byte[] payload, WayBack wayBack) {
         try {
             listeners.getOrDefault(topic, (_, _) -> {}).hear(payload, wayBack);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             LOG.warn("Dropped a message on {}", topic, e);
         }
     }
@@ -48,7 +48,7 @@ public final class Handlers {
                         reply.length <= Transport.MAX_PAYLOAD_BYTES, "a reply of %s bytes is too large", reply.length);
                 return reply;
             });
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             return CompletableFuture.failedFuture(e);
         }
     }

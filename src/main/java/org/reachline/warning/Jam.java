@@ -7,10 +7,8 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
-import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.task.NoVerdictException;
@@ -20,10 +18,9 @@ import org.reachline.task.NoVerdictException;
  * that was under way can end. The instances that have then stopped firing are jammed, and their waits are followed
  * from that part to where they end.
  */
-public final class Jam {
+final class Jam {
     private static final int STEPS = 1_000;
     private static final int MOST_EDGES_OF_A_STATE = 64;
-    private static final long MOST_WORK = 40_000_000;
 
     private final Configuration configuration;
     private final Interpreter interpreter;
@@ -33,24 +30,20 @@ public final class Jam {
 
     private State state;
 
-    private Jam(Model model, State start) {
-        configuration = model.configurations().get(start.configuration());
-        interpreter = new Interpreter(model).within(new SearchBudget(MOST_WORK));
+    /** Runs the line. Throws {@link NoVerdictException} if that is too much for the interpreter's budget. */
+    Jam(Interpreter interpreter, State start) {
+        this.interpreter = interpreter;
+        configuration = interpreter.model().configurations().get(start.configuration());
         state = start;
+        run();
     }
 
-    /** Returns the waits at which those of some instances end. There are none if they go on, or the line is too large to run. */
-    public static List<Standstill> causes(Model model, State start, Predicate<Instance> concerned) {
-        Jam jam = new Jam(model, start);
-        try {
-            jam.run();
-        } catch (NoVerdictException overBudget) {
-            return List.of();
-        }
-        Obstacles obstacles = new Obstacles(jam.configuration, jam.state);
-        List<Instance> jammed = Standstill.basicInstances(jam.configuration).stream()
-                .filter(instance -> jam.firing.isEmpty()
-                        || (instance.transitions().stream().noneMatch(jam.firing::get)
+    /** Returns the waits at which those of some instances end. There are none if they go on. */
+    List<Standstill> causes(Predicate<Instance> concerned) {
+        Obstacles obstacles = new Obstacles(configuration, state);
+        List<Instance> jammed = Standstill.basicInstances(configuration).stream()
+                .filter(instance -> firing.isEmpty()
+                        || (instance.transitions().stream().noneMatch(firing::get)
                                 && !obstacles.hasTimerRunning(instance)))
                 .toList();
         return Standstill.of(WaitGraph.awaitedBy(concerned, jammed, obstacles), obstacles).stream()
@@ -61,7 +54,7 @@ public final class Jam {
     private void run() {
         SplittableRandom random = new SplittableRandom(0);
         for (int step = 0; step < STEPS; step++) {
-            List<Edge> edges = new ArrayList<>(interpreter.firstEdges(state, MOST_EDGES_OF_A_STATE));
+            List<Edge> edges = new ArrayList<>(interpreter.firstEdges(state, state.mostAtOnce(MOST_EDGES_OF_A_STATE)));
             edges.removeIf(edge -> fired(edge).stream()
                     .noneMatch(index -> configuration.transitions().get(index).fallsDue()));
             if (edges.isEmpty()) {

@@ -37,6 +37,7 @@ final class PathBuilder {
     final class Walk {
         private final Goal goal;
         private final List<Move> backwards = new ArrayList<>();
+        private long firings;
         private int visit;
         private State state;
 
@@ -47,18 +48,19 @@ final class PathBuilder {
         }
 
         /** Goes one move back, or returns the witness. */
-        Optional<Witness> stepBack(long mostMoves) {
+        Optional<Witness> stepBack(long mostMoves, long mostFirings) {
             int[] key = markings.key(log.visit(visit).marking());
             visit = parentOf(visit, key, state);
             if (visit == VisitLog.NONE) {
                 return Optional.of(new Witness(goal, state.configuration(), List.copyOf(backwards.reversed())));
             }
-            if (backwards.size() >= mostMoves) {
+            if (backwards.size() >= mostMoves || firings > mostFirings) {
                 return Optional.of(Witness.untraced(goal, Witness.Path.TOO_LONG));
             }
             State target = state;
             state = expansion.predecessorOf(key, target);
             backwards.add(interpreter.moveBetween(state, target).orElseThrow());
+            firings += backwards.getLast().firings();
             return Optional.empty();
         }
     }

@@ -114,6 +114,7 @@ final class SearchOrder {
     private int nextInTurn(Sighting goal) {
         turns++;
         if ((turns > TURNS_BEFORE_GUIDANCE || markings.size() - turns > FRONTIER_BEFORE_GUIDANCE)
+                && goal.hasMarking()
                 && !goal.equals(guide)
                 && (guide == null || turns - guidedSince > markings.size() / 16)) {
             guideTo(goal);

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Sighting;
 import org.reachline.symbolic.MarkingExpansion;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -43,11 +45,21 @@ final class WitnessSearch implements AutoCloseable {
     /** The goals that a visit has met, and whose paths are not yet begun. */
     private final Queue<Reached> reached = new ArrayDeque<>();
 
+    private final FiringBudget firings = new FiringBudget();
     private PathBuilder.@Nullable Walk walk;
+    // The end of the latest walk, and what it gave.
+    private @Nullable Reached walked;
+    private @Nullable Witness latest;
+
     private long movesLeft;
     private boolean cutOff;
 
-    private record Reached(Goal goal, int visit) {}
+    private record Reached(Goal goal, int visit) {
+        /** Every state of a visit meets the goals that speak only of its marking. */
+        boolean sharesPathWith(Reached other) {
+            return visit == other.visit && goal.kind() == Goal.Kind.INVARIANT && other.goal.kind() == goal.kind();
+        }
+    }
 
     /** Each sighting is of a reachable state. Throws {@link org.reachline.task.NoVerdictException} without memory. */
     WitnessSearch(Task task, List<Sighting> sightings, MemoryPool pool, int mostMoves) {
@@ -84,12 +96,13 @@ final class WitnessSearch implements AutoCloseable {
     /** Does a bounded amount of work. */
     void advance() {
         for (int steps = 0; steps < STEPS_PER_SLICE && !finished(); steps++) {
+            Interruption.poll();
             graph.sets().collectIfDue(markings.size(), keep -> {
                 markings.update(keep);
                 log.update(keep);
             });
             if (walk != null) {
-                walk.stepBack(movesLeft).ifPresent(this::endWalk);
+                walk.stepBack(movesLeft, firings.room()).ifPresent(this::endWalk);
             } else if (!reached.isEmpty()) {
                 beginWalk(reached.remove());
             } else {
@@ -131,15 +144,22 @@ final class WitnessSearch implements AutoCloseable {
     private void beginWalk(Reached end) {
         if (log.visit(end.visit()).depth() > movesLeft) {
             leaveOutTrace(end.goal());
+        } else if (walked != null
+                && latest != null
+                && walked.sharesPathWith(end)
+                && latest.moves().size() <= movesLeft) {
+            endWalk(new Witness(end.goal(), latest.entry(), latest.moves(), latest.path()));
         } else {
+            walked = end;
             walk = paths.begin(end.goal(), end.visit());
         }
     }
 
     private void endWalk(Witness witness) {
         walk = null;
-        found.add(witness);
-        movesLeft -= witness.moves().size();
+        latest = witness;
+        found.add(firings.admit(witness));
+        movesLeft -= found.getLast().moves().size();
     }
 
     private void leaveOutTrace(Goal goal) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.testing.Models;
@@ -48,7 +49,7 @@ final class JamTest {
     }
 
     private static List<Standstill> causes(String path) {
-        return Jam.causes(
-                LINE, State.declared(LINE, 0), instance -> instance.path().equals(path));
+        return new Jams(new Interpreter(LINE))
+                .causes(State.declared(LINE, 0), instance -> instance.path().equals(path));
     }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
+import org.reachline.concurrent.Interruption;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Model;
 import org.reachline.task.Goal;
@@ -21,7 +22,7 @@ import org.reachline.task.Witness;
 
 /**
  * Turns witnesses into the counterexamples of one result, but only after the plain interpreter has replayed them. The
- * shortest keep their traces, up to the limits of a result. Use once.
+ * shortest keep their traces, up to the limits of a result. One whose replay is interrupted is left out. Use once.
  *
  * <p>An exit keeps nothing, so it leads to the declared marking from which the next witness starts. Each witness is
  * therefore replayed on its own and once, however many counterexamples pass through it.
@@ -127,7 +128,10 @@ final class Counterexamples {
     }
 
     private Trace extend(Trace start, Witness witness) {
-        witnesses.verify(witness);
-        return start.followedBy(witness, model);
+        return Interruption.unlessInterrupted(() -> {
+                    witnesses.verify(witness);
+                    return start.followedBy(witness, model);
+                })
+                .orElseGet(() -> start.followedBy(witness.withoutMoves(), model));
     }
 }

@@ -7,12 +7,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
-import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.task.Verdict;
-import org.reachline.warning.Jam;
+import org.reachline.warning.Jams;
 
 /**
  * Says in a sentence how one of a model's own properties fails.
@@ -20,7 +19,7 @@ import org.reachline.warning.Jam;
  * @param end the last state of the trace, or null if that is left out
  */
 record FailureMessages(
-        Model model, List<Move> trace, @Nullable State end) {
+        Jams jams, List<Move> trace, @Nullable State end) {
     private static final int MOST_CAUSES = 3;
 
     String of(Claim claim, Verdict verdict) {
@@ -72,8 +71,8 @@ record FailureMessages(
         if (places.isEmpty() && transitions.isEmpty()) {
             return "";
         }
-        List<String> waits = Jam.causes(
-                        model,
+        List<String> waits = jams
+                .causes(
                         end,
                         instance -> !Collections.disjoint(places, instance.places())
                                 || !Collections.disjoint(transitions, instance.transitions()))

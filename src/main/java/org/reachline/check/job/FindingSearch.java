@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
 import org.reachline.interpreter.StateSearch;
@@ -43,7 +44,7 @@ final class FindingSearch {
                 examine(state);
                 return false;
             });
-        } catch (NoVerdictException overflowOrOverBudget) {
+        } catch (NoVerdictException | CancellationException endedEarly) {
             // What was found until then still holds.
         }
         return List.copyOf(found.values());

@@ -21,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
@@ -29,6 +31,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.concurrent.Interruption;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
 import org.reachline.shard.Sighting;
@@ -47,6 +50,8 @@ final class JobDriver implements Job {
     private static final long LEAST_TRACING_MILLIS = 2_000;
 
     private static final int TIME_LIMIT_PER_TRACING = 10;
+    /** Past the time limit, the step at hand has this long, and so have the last search and the last replays. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
 
     private final JobLabel label;
     private final ParsedModel parsed;
@@ -69,6 +74,10 @@ final class JobDriver implements Job {
 
     /** A step that ends the job is on its way, so no other need be finished. */
     private volatile boolean endQueued;
+
+    private volatile boolean cancelled;
+    /** Tells whether the time limit and its grace have passed. */
+    private volatile BooleanSupplier overdue = () -> false;
 
     /** It has ended its tasks, and waits only for the paths to what they had met. */
     private boolean givingUp;
@@ -126,6 +135,7 @@ final class JobDriver implements Job {
 
     @Override
     public void cancel() {
+        cancelled = true;
         endBy(() -> finish(label.cancelled()));
     }
 
@@ -140,6 +150,7 @@ final class JobDriver implements Job {
                 .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
                 .thenAccept(late -> {
                     if (late) {
+                        overdue = Interruption.after(GRACE);
                         endBy(() -> giveUp(error, millis / TIME_LIMIT_PER_TRACING));
                     }
                 });
@@ -163,20 +174,24 @@ final class JobDriver implements Job {
         steps.execute(() -> {
             boolean last = queuedSteps.decrementAndGet() == 0;
             try {
-                if (!result.isDone()) {
-                    event.run();
-                }
-                if (last && !result.isDone() && !givingUp) {
-                    proceed();
-                }
+                Interruption.run(() -> cancelled || (!givingUp && overdue.getAsBoolean()), () -> take(event, last));
             } catch (RuntimeException | Error failure) {
-                if (failure instanceof CancellationException && endQueued && !givingUp) {
+                if (failure instanceof CancellationException && (cancelled || (endQueued && !givingUp))) {
                     return;
                 }
                 ranOutOfHeap = failure instanceof OutOfMemoryError;
                 finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
             }
         });
+    }
+
+    private void take(Runnable event, boolean last) {
+        if (!result.isDone()) {
+            event.run();
+        }
+        if (last && !result.isDone() && !givingUp) {
+            proceed();
+        }
     }
 
     private void proceed() {
@@ -224,16 +239,29 @@ final class JobDriver implements Job {
     }
 
     private Result failed(String error) {
-        agenda.confirmEntries();
-        List<Witness> met = new ArrayList<>(agenda.findings());
-        met.addAll(agenda.searchUnanswered());
-        List<Witness> findings = properties.findingsAmong(met);
+        List<Witness> findings = inGrace(this::lastFindings);
         if (failFast && !findings.isEmpty()) {
-            return stopped(findings.getFirst());
+            return inGrace(() -> stopped(findings.getFirst()));
         }
         List<Counterexample> found =
-                List.copyOf(agenda.counterexamples(findings).values());
+                List.copyOf(inGrace(() -> agenda.counterexamples(findings)).values());
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, found);
+    }
+
+    /** An interruption costs only the findings that it would take a search to make or to judge. */
+    private List<Witness> lastFindings() {
+        Interruption.untilInterrupted(agenda::confirmEntries);
+        List<Witness> met = new ArrayList<>(agenda.findings());
+        met.addAll(agenda.searchUnanswered());
+        List<Witness> findings = new ArrayList<>();
+        met.forEach(witness ->
+                Interruption.untilInterrupted(() -> findings.addAll(properties.findingsAmong(List.of(witness)))));
+        return findings;
+    }
+
+    private <T> T inGrace(Supplier<T> work) {
+        BooleanSupplier over = Interruption.after(GRACE);
+        return Interruption.call(() -> overdue.getAsBoolean() && over.getAsBoolean(), work);
     }
 
     private Result complete(List<PartAnswer> answers) {
@@ -301,7 +329,7 @@ final class JobDriver implements Job {
 
     private void finish(Result last) {
         List.copyOf(underWay.keySet()).forEach(this::drop);
-        result.complete(last);
+        result.complete(cancelled ? label.cancelled() : last);
     }
 
     private void drop(Set<Integer> entries) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
+import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Model;
@@ -17,16 +18,22 @@ import org.reachline.model.State;
 import org.reachline.property.TraceCheck;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
+import org.reachline.warning.Jams;
 
-/** Words the verdicts on a model's own properties, but only after the plain interpreter has replayed their traces. */
+/**
+ * Words the verdicts on a model's own properties, but only after the plain interpreter has replayed their traces. An
+ * interruption costs the remaining traces and likely causes, and no verdict.
+ */
 final class OwnProperties {
     private final Model model;
     private final Interpreter interpreter;
+    private final Jams jams;
     private long charactersLeft = Counterexamples.MAX_CHARACTERS;
 
     private OwnProperties(Model model) {
         this.model = model;
         interpreter = new Interpreter(model);
+        jams = new Jams(interpreter);
     }
 
     /** Takes a verdict for each property, in the model's terms. Throws {@link IllegalStateException} if a trace is wrong. */
@@ -43,10 +50,12 @@ final class OwnProperties {
 
     private PropertyResult result(Property property, Verdict verdict) {
         Verdict.Trace trace = verdict.trace();
-        State end = trace == null || trace.path() != Witness.Path.WHOLE ? null : replay(property, trace);
+        State end = trace == null || trace.path() != Witness.Path.WHOLE
+                ? null
+                : Interruption.unlessInterrupted(() -> replay(property, trace)).orElse(null);
         String failure = verdict.holds()
                 ? null
-                : new FailureMessages(model, requireNonNull(trace).moves(), end).of(property.claim(), verdict);
+                : new FailureMessages(jams, requireNonNull(trace).moves(), end).of(property.claim(), verdict);
         return new PropertyResult(
                 property.name(),
                 verdict.holds(),
@@ -60,6 +69,7 @@ final class OwnProperties {
     }
 
     private State replay(Property property, Verdict.Trace trace) {
+        Interruption.poll();
         String fault = new TraceCheck(interpreter, property.claim(), trace.moves(), trace.loop()).fault(0);
         checkState(fault == null, "the trace of property %s does not replay: %s", property.name(), fault);
         State state = interpreter.initial();

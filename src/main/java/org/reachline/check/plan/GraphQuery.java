@@ -19,6 +19,7 @@ import org.reachline.markings.MarkingSet;
 import org.reachline.model.Model;
 import org.reachline.property.ClaimJudge;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SightingLog;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
@@ -43,7 +44,7 @@ final class GraphQuery {
     private final KeptMarkings[] markings;
     private final Share[] shares;
     private final List<Witness> witnesses = new ArrayList<>();
-    private final List<Sighting> sightings = new ArrayList<>();
+    private final SightingLog sightings = new SightingLog();
 
     /** Throws {@link NoVerdictException} if the kept graph does not settle the task. */
     GraphQuery(Task task, Numbering own, KeptGraph kept) {
@@ -84,7 +85,7 @@ final class GraphQuery {
 
     /** Returns a marking for each other goal that is met. */
     List<Sighting> sightings() {
-        return sightings;
+        return sightings.list();
     }
 
     /**

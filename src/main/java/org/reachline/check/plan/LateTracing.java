@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.reachline.concurrent.Interruption;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
@@ -34,7 +35,7 @@ final class LateTracing {
         List<Sighting> missing = Sighting.exitsLast(sightings);
         while (true) {
             try (Tracer tracer = new Tracer(task, missing, memory, Witness.MAX_MOVES)) {
-                while (hasTime() && tracer.advance()) {}
+                advanceInTime(tracer);
                 tracer.witnesses().forEach(witness -> found.put(witness.goal(), witness));
             }
             missing = missing.stream()
@@ -46,6 +47,14 @@ final class LateTracing {
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE_FOR_MEMORY);
         }
+    }
+
+    private void advanceInTime(Tracer tracer) {
+        Interruption.run(
+                () -> !hasTime(),
+                () -> Interruption.untilInterrupted(() -> {
+                    while (hasTime() && tracer.advance()) {}
+                }));
     }
 
     private boolean hasTime() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,6 +15,7 @@ import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.compose.ComposedGraph;
+import org.reachline.concurrent.Interruption;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.markings.MarkingDiagram;
@@ -152,6 +154,16 @@ final class PlannedRun implements TaskRun {
     public void cancel() {
         cancelled = true;
         stopExploring();
+    }
+
+    /** Does some of the run's work, which is interrupted when the run is cancelled. */
+    <T> T unlessCancelled(Supplier<T> work) {
+        try {
+            return Interruption.call(() -> cancelled, work);
+        } catch (CancellationException interrupted) {
+            throwIfCancelled();
+            throw interrupted;
+        }
     }
 
     void throwIfCancelled() {

@@ -116,7 +116,7 @@ public final class Planner implements AutoCloseable {
         PlannedRun run = new PlannedRun(members, explorer);
         planners.execute(() -> {
             try {
-                run.answer().complete(answerUnlessStored(task, options, run));
+                run.answer().complete(run.unlessCancelled(() -> answerUnlessStored(task, options, run)));
             } catch (RuntimeException | Error failure) {
                 run.stopExploring();
                 run.answer().completeExceptionally(Failures.cause(failure));

@@ -135,7 +135,7 @@ public final class Probe {
         long taste = random.nextLong();
         long spent = 0;
         for (int taken = 0; taken < length && spent < work; taken++) {
-            List<Successors.Edge> edges = successors.of(walk.end(), MAX_EDGES_IN_WALK);
+            List<Successors.Edge> edges = successors.some(walk.end(), MAX_EDGES_IN_WALK);
             spent += (edges.size() + 1L) * cost(walk.end());
             if (edges.isEmpty()) {
                 break;

@@ -3,9 +3,7 @@ package org.reachline.explore.coordinator;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
@@ -14,6 +12,7 @@ import org.reachline.graph.Tally;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.Model;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SightingLog;
 import org.reachline.task.Goal;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
@@ -21,7 +20,7 @@ import org.reachline.task.Work;
 
 /** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
 final class Ledger {
-    private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
+    private final SightingLog sightings = new SightingLog();
     private final List<List<Tally>> tallies = new ArrayList<>();
     private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
     private Manifest base = Manifest.empty(new byte[0]);
@@ -66,7 +65,7 @@ final class Ledger {
     }
 
     void add(Sighting sighting) {
-        sightings.putIfAbsent(sighting.goal(), sighting);
+        sightings.add(sighting);
     }
 
     byte[] encoding() {
@@ -92,16 +91,16 @@ final class Ledger {
 
     /** Returns the first sighting of each goal. */
     List<Sighting> sightings() {
-        return List.copyOf(sightings.values());
+        return sightings.list();
     }
 
     int sighted() {
-        return sightings.size();
+        return sightings.count();
     }
 
     /** Returns the sightings of deadlocks and violations. */
     List<Sighting> faults() {
-        return sightings.values().stream()
+        return sightings.list().stream()
                 .filter(sighting -> sighting.goal().kind() != Goal.Kind.EXIT)
                 .toList();
     }

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
+import org.reachline.canonical.FormulaBytes;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -25,6 +27,7 @@ import org.reachline.task.Witness;
 final class OwnedSets implements ReachableSets {
     private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
     private final Interpreter interpreter;
+    private final FormulaBytes formulaBytes;
     private final List<SetOrder> waiting = new ArrayList<>();
     private boolean linked;
 
@@ -35,11 +38,15 @@ final class OwnedSets implements ReachableSets {
     OwnedSets(Model model, Function<List<SetOrder>, List<SetOrder.Answer>> owners) {
         this.owners = owners;
         interpreter = new Interpreter(model);
+        formulaBytes = new FormulaBytes(model);
     }
 
     @Override
     public void compute(int set, SetOperation operation) {
-        tell(new SetOrder.Compute(set, operation));
+        tell(
+                operation instanceof SetOperation.Marking(List<Formula> formulas)
+                        ? new SetOrder.Select(set, formulaBytes.write(formulas))
+                        : new SetOrder.Compute(set, operation));
     }
 
     @Override
@@ -67,13 +74,15 @@ final class OwnedSets implements ReachableSets {
             return Optional.empty();
         }
         List<Move> moves = new ArrayList<>();
-        for (State end = start; moves.size() <= Witness.MAX_MOVES; ) {
+        long firings = 0;
+        for (State end = start; moves.size() <= Witness.MAX_MOVES && firings <= Witness.MAX_FIRINGS; ) {
             List<State> further = ask(new SetOrder.Walk(end)).getFirst().states();
             if (further.isEmpty()) {
                 break;
             }
             for (State next : further) {
                 moves.add(interpreter.moveBetween(end, next).orElseThrow());
+                firings += moves.getLast().firings();
                 end = next;
             }
         }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Sighting;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
@@ -28,6 +29,7 @@ final class Paths implements AutoCloseable {
     /** The goals that have been given to a tracer. */
     private final Set<Goal> tried = new HashSet<>();
 
+    private final FiringBudget firings = new FiringBudget();
     private @Nullable PathSearch tracer;
     private boolean searchEnded;
     private @Nullable Function<List<Goal>, PathSearch> lastResort;
@@ -66,7 +68,7 @@ final class Paths implements AutoCloseable {
     /** Takes a path that was found otherwise, so that no tracer seeks it further. */
     void add(Witness witness) {
         if (witness.path() == Witness.Path.WHOLE) {
-            settled.putIfAbsent(witness.goal(), witness);
+            settle(witness);
             tried.add(witness.goal());
             if (settled.keySet().containsAll(tried)) {
                 close();
@@ -146,7 +148,11 @@ final class Paths implements AutoCloseable {
         if (tracer != null) {
             tracer.witnesses().stream()
                     .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)
-                    .forEach(witness -> settled.putIfAbsent(witness.goal(), witness));
+                    .forEach(this::settle);
         }
+    }
+
+    private void settle(Witness witness) {
+        settled.computeIfAbsent(witness.goal(), _ -> firings.admit(witness));
     }
 }

@@ -68,7 +68,7 @@ final class WidestRanges {
             for (int step = 0; step < STEPS; step++) {
                 see(state);
                 budget.spend(state.marking().length);
-                List<Edge> edges = interpreter.firstEdges(state, EDGES_PER_STEP).stream()
+                List<Edge> edges = interpreter.firstEdges(state, state.mostAtOnce(EDGES_PER_STEP)).stream()
                         .filter(edge -> edge.target().configuration() != Switch.OUTSIDE)
                         .toList();
                 state = edges.isEmpty()

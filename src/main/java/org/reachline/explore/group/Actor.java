@@ -1,11 +1,16 @@
 package org.reachline.explore.group;
 
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.reachline.concurrent.Completions;
+import org.reachline.concurrent.Interruption;
 import org.reachline.explore.message.Message;
+import org.reachline.task.NoVerdictException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +27,9 @@ public abstract class Actor {
 
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private volatile Runnable wake = () -> {};
+    /** A waiting message that makes the work at hand useless. */
+    private final AtomicReference<@Nullable Message> dismissal = new AtomicReference<>();
+
     private boolean ended;
 
     /** Sets what makes the driver call {@link #doWork} soon. */
@@ -30,7 +38,13 @@ public abstract class Actor {
     }
 
     public final void post(Message message) {
-        execute(() -> receive(message));
+        if (isDismissal(message)) {
+            dismissal.set(message);
+        }
+        execute(() -> {
+            dismissal.compareAndSet(message, null);
+            receive(message);
+        });
     }
 
     /** Runs an action on the actor's own thread. */
@@ -54,10 +68,7 @@ public abstract class Actor {
     /** Does a bounded amount of work, and returns the nanoseconds it may now rest unless woken, or {@link #ENDED}. */
     public final long doWork() {
         try {
-            for (Runnable action; !ended && (action = mailbox.poll()) != null; ) {
-                action.run();
-            }
-            long restNanos = ended ? ENDED : advance();
+            long restNanos = Interruption.call(() -> dismissal.get() != null, this::workUnlessInterrupted);
             return ended ? ENDED : restNanos;
         } catch (RuntimeException | Error e) {
             try {
@@ -67,6 +78,22 @@ public abstract class Actor {
                 failBecause(second);
             }
             return ended ? ENDED : 0;
+        }
+    }
+
+    private long workUnlessInterrupted() {
+        try {
+            for (Runnable action; !ended && (action = mailbox.poll()) != null; ) {
+                action.run();
+            }
+            return ended ? ENDED : advance();
+        } catch (CancellationException interrupted) {
+            Message ending = dismissal.get();
+            if (ending == null) {
+                throw interrupted;
+            }
+            interruptedBy(ending);
+            return 0;
         }
     }
 
@@ -84,6 +111,18 @@ public abstract class Actor {
     }
 
     protected abstract void receive(Message message);
+
+    /** Whether a message {@link Interruption interrupts} the work at hand. Any thread may ask. */
+    protected boolean isDismissal(Message message) {
+        return message instanceof Message.Stop
+                || (message instanceof Message.Failure failure
+                        && failure.reason() == NoVerdictException.Reason.CANCELLED);
+    }
+
+    /** Drops the work that a dismissal has left half done. Unless that ends the actor, it still gets all its messages. */
+    protected void interruptedBy(Message dismissal) {
+        receive(dismissal);
+    }
 
     /** Does what no message prompts, and returns the nanoseconds until more is due. */
     protected abstract long advance();

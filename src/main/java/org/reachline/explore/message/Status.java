@@ -1,8 +1,10 @@
 package org.reachline.explore.message;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import org.reachline.shard.SightingLog;
 
 /**
  * What some workers report, added up.
@@ -42,9 +44,22 @@ public record Status(
                 memoryBytes + other.memoryBytes,
                 time.plus(other.time),
                 networkBytes + other.networkBytes,
-                other.notes.isEmpty()
-                        ? notes
-                        : Stream.concat(notes.stream(), other.notes.stream()).toList());
+                other.notes.isEmpty() ? notes : joined(notes, other.notes));
+    }
+
+    /** Each worker may sight every goal, so repeats are dropped on the way. */
+    private static List<Note> joined(List<Note> some, List<Note> others) {
+        List<Note> joined = new ArrayList<>();
+        SightingLog sightings = new SightingLog();
+        for (Note note : Iterables.concat(some, others)) {
+            if (note instanceof Note.Sighted sighted) {
+                sightings.add(sighted.sighting());
+            } else {
+                joined.add(note);
+            }
+        }
+        sightings.list().forEach(sighting -> joined.add(new Note.Sighted(sighting)));
+        return List.copyOf(joined);
     }
 
     public long totalStates() {

@@ -54,6 +54,18 @@ public final class Worker extends Actor {
         }
     }
 
+    @Override
+    protected boolean isDismissal(Message message) {
+        return super.isDismissal(message)
+                || (message instanceof Message.Wave wave && wave.order() instanceof Order.Leave);
+    }
+
+    @Override
+    protected void interruptedBy(Message dismissal) {
+        retired = true;
+        dropOwner();
+    }
+
     private void obey(Message.Wave wave) {
         heardNanos = session.nanoTime();
         boolean leaving = wave.order() instanceof Order.Leave;

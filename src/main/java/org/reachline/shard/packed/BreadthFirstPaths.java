@@ -25,6 +25,7 @@ import org.reachline.shard.Portions;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.packed.table.Shape;
 import org.reachline.shard.packed.table.VisitedSet;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -63,6 +64,7 @@ final class BreadthFirstPaths implements PathSearch {
     private final Deque<Met> met = new ArrayDeque<>();
 
     private final List<Move> backwards = new ArrayList<>();
+    private final FiringBudget firings = new FiringBudget();
     private @Nullable VisitedSet visited;
     private long expanded;
     private long levelEnd;
@@ -146,7 +148,8 @@ final class BreadthFirstPaths implements PathSearch {
         int index = found >= 0 ? found : ~found - 1;
         if (index < 0) {
             witnesses.put(
-                    end.goal(), new Witness(end.goal(), state.configuration(), List.copyOf(backwards.reversed())));
+                    end.goal(),
+                    firings.admit(new Witness(end.goal(), state.configuration(), List.copyOf(backwards.reversed()))));
             backwards.clear();
             return;
         }

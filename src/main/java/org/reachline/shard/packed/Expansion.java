@@ -1,16 +1,13 @@
 package org.reachline.shard.packed;
 
 import com.google.common.collect.Streams;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
 import org.reachline.shard.Sighting;
-import org.reachline.task.Goal;
+import org.reachline.shard.SightingLog;
 
 /**
  * Expands one owner's states, and keeps what that shows: goals and counts. Each state of a run is expanded once, so the
@@ -18,8 +15,7 @@ import org.reachline.task.Goal;
  */
 final class Expansion {
     private final StateGraph graph;
-    private final Set<Goal> goalsMet = new HashSet<>();
-    private final List<Sighting> sightings = new ArrayList<>();
+    private final SightingLog sightings = new SightingLog();
     private Expander expander;
     private List<Tally> inherited;
 
@@ -35,18 +31,14 @@ final class Expansion {
             return expander.expand(states, from, to, out);
         } finally {
             for (Expander.Sighting met : expander.sightings()) {
-                if (goalsMet.add(met.goal())) {
-                    sightings.add(new Sighting(
-                            met.goal(), graph.unpack(states, met.index()).marking()));
-                }
+                sightings.add(
+                        met.goal(), () -> graph.unpack(states, met.index()).marking());
             }
         }
     }
 
     List<Sighting> takeSightings() {
-        List<Sighting> taken = List.copyOf(sightings);
-        sightings.clear();
-        return taken;
+        return sightings.take();
     }
 
     List<Tally> tallies() {

@@ -20,6 +20,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.canonical.FormulaBytes;
 import org.reachline.clocks.ClockSets;
 import org.reachline.model.State;
 import org.reachline.property.ReachableSets;
@@ -127,6 +128,8 @@ final class BackwardClockSets implements BackwardShards {
         switch (order) {
             case SetOrder.Link _ -> sweeps.add(new Sweep(linker::link, () -> {}));
             case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
+            case SetOrder.Select(int set, byte[] formulas) ->
+                compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
             case SetOrder.Release(int set) -> then(() -> memory.free(sets.remove(set)));
             case SetOrder.Stays(int set, int within) -> {
                 timedSets.add(set);
@@ -252,7 +255,7 @@ final class BackwardClockSets implements BackwardShards {
             return;
         }
         List<State> path = new ArrayList<>();
-        for (State state = from; path.size() < MOST_STATES_OF_AN_ANSWER; path.add(state)) {
+        for (State state = from; path.size() < from.mostAtOnce(MOST_STATES_OF_AN_ANSWER); path.add(state)) {
             int marking = markings.ownNumberOf(state);
             state = marking == MarkingGraph.ABSENT ? null : ((PathPass) requireNonNull(pass)).next(marking, state);
             if (state == null) {

@@ -1,10 +1,10 @@
 package org.reachline.shard.timed;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.reachline.shard.Sighting;
+import org.reachline.shard.SightingLog;
 import org.reachline.symbolic.MarkingGoals;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StandstillFinder;
@@ -19,7 +19,7 @@ final class GoalWatch {
     private final StandstillFinder standstills;
     private final boolean[] deadlocked;
     private final boolean[] standing;
-    private final List<Sighting> sightings = new ArrayList<>();
+    private final SightingLog sightings = new SightingLog();
     private final ObjIntConsumer<Goal> sight = this::sight;
 
     GoalWatch(SetGraph graph, StateSets states) {
@@ -65,12 +65,10 @@ final class GoalWatch {
     }
 
     List<Sighting> takeSightings() {
-        List<Sighting> taken = List.copyOf(sightings);
-        sightings.clear();
-        return taken;
+        return sightings.take();
     }
 
     private void sight(Goal goal, int source) {
-        sightings.add(new Sighting(goal, graph.codec().unpackTokens(states.markings, source * states.words)));
+        sightings.add(goal, () -> graph.codec().unpackTokens(states.markings, source * states.words));
     }
 }

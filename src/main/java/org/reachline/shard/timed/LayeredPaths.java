@@ -25,6 +25,7 @@ import org.reachline.symbolic.KeyTable;
 import org.reachline.symbolic.MarkingExpansion;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.NoVerdictException;
@@ -48,6 +49,7 @@ final class LayeredPaths implements PathSearch {
     private final Interpreter interpreter;
     private final LayerFiles log;
     private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
+    private final FiringBudget firings = new FiringBudget();
     private final Set<Goal> wanted;
     private final KeyTable visited;
 
@@ -184,7 +186,8 @@ final class LayeredPaths implements PathSearch {
         if (walk.layer == 0) {
             witnesses.put(
                     walk.goal,
-                    new Witness(walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed())));
+                    firings.admit(new Witness(
+                            walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed()))));
             walks.removeFirst();
             unread.clear();
         } else if (unread.isEmpty()) {

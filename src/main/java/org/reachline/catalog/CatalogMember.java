@@ -73,8 +73,12 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                     + "A new cluster needs 'reachline cluster form' first; one that has lost every copy, "
                     + "'reachline catalog recover'");
         }
-        Keeper keeper =
-                new Keeper(transport, custody, tuning, replica -> new Surveyor(transport, replica, listed, admission));
+        Keeper keeper = new Keeper(
+                transport,
+                custody,
+                new IdleCopy(transport, listed, tuning.checkEvery()),
+                tuning,
+                replica -> new Surveyor(transport, replica, listed, admission));
         CatalogMember member = new CatalogMember(keeper);
         keeper.start();
         transport.serve(Topic.CATALOG, member.reception::answer);

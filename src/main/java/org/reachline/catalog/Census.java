@@ -85,6 +85,21 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
         return holders().max(Standing.BY_COMPLETENESS);
     }
 
+    /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */
+    boolean hasCopyThatReaches(long generation, Position position) {
+        return replies.values().stream()
+                .filter(reply -> !reply.damaged())
+                .map(Request.Look.Reply::standing)
+                .filter(Objects::nonNull)
+                .max(Standing.BY_COMPLETENESS)
+                .filter(best -> !best.last().equals(Position.NONE))
+                .filter(best ->
+                        best.group().generation() >= generation && best.last().compareTo(position) >= 0)
+                .filter(best ->
+                        leader().isPresent() || best.group().members().stream().allMatch(this::answers))
+                .isPresent();
+    }
+
     boolean holdsCopy(Peer node) {
         return holders().anyMatch(standing -> standing.member().name().equals(node.name()));
     }

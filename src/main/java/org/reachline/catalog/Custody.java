@@ -32,6 +32,11 @@ final class Custody {
         return hasCopy;
     }
 
+    /** Finds the copy, for any thread that only reads. */
+    Copy current() throws IOException {
+        return folder.current().orElseThrow(() -> new IOException("this node has just given up its copy"));
+    }
+
     /** Returns the copy to run on. Having one makes this node a member, also if the operator has put it back. */
     Optional<Copy> open() throws IOException {
         Optional<Copy> copy = folder.current();

@@ -16,11 +16,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.concurrent.SchedulingThread;
@@ -43,6 +44,7 @@ final class Keeper implements AutoCloseable {
 
     private final Transport transport;
     private final Custody custody;
+    private final IdleCopy idle;
     private final Tuning tuning;
     private final Function<Replica, Surveyor> surveyors;
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-keeper");
@@ -51,9 +53,10 @@ final class Keeper implements AutoCloseable {
     private volatile @Nullable Run run;
     private String lastTrouble = "";
 
-    Keeper(Transport transport, Custody custody, Tuning tuning, Function<Replica, Surveyor> surveyors) {
+    Keeper(Transport transport, Custody custody, IdleCopy idle, Tuning tuning, Function<Replica, Surveyor> surveyors) {
         this.transport = transport;
         this.custody = custody;
+        this.idle = idle;
         this.tuning = tuning;
         this.surveyors = surveyors;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -73,10 +76,26 @@ final class Keeper implements AutoCloseable {
         return Optional.ofNullable(run).map(Run::replica);
     }
 
+    /** Returns where this node stands while it cannot start a run, if it can read its files. */
+    Optional<Standing> idleStanding() {
+        return idle.standing().filter(_ -> run == null);
+    }
+
+    /** Tells where this node stands, also between two runs. */
+    Request.Look.Reply look() throws IOException {
+        Optional<Replica> running =
+                replica().filter(replica -> replica.failure().isEmpty());
+        if (running.isPresent() || !hasCopy()) {
+            return new Request.Look.Reply(running.map(Replica::standing).orElse(null), false);
+        }
+        return idle.look(custody.current());
+    }
+
     /**
      * Takes note of a caller's group. A later generation than this node's copy supersedes that, and may name the node.
      */
     void hearOf(Group group) {
+        idle.hearOf(group);
         boolean matters = replica()
                 .map(replica -> replica.group().generation() < group.generation())
                 .orElse(hasCopy() || group.contains(transport.self()));
@@ -145,6 +164,7 @@ final class Keeper implements AutoCloseable {
         news = null;
         if (group != null && custody.isBehind(group)) {
             stop();
+            idle.forget();
             custody.follow(group);
         }
         Run current = run;
@@ -177,26 +197,42 @@ final class Keeper implements AutoCloseable {
 
     private void startRun() throws IOException {
         Optional<Copy> copy = custody.open();
+        if (copy.isEmpty()) {
+            idle.forget();
+            return;
+        }
         try {
-            if (copy.isPresent()) {
-                Replica replica = new Replica(transport, copy.get(), tuning);
-                run = new Run(replica, surveyors.apply(replica));
+            Replica replica = new Replica(transport, copy.get(), tuning);
+            idle.forget();
+            run = new Run(replica, surveyors.apply(replica));
+        } catch (IOException e) {
+            idle.noteFailedStart(copy.get(), e);
+            if (!idle.canBeReplaced(copy.get())) {
+                throw idle.isUnusable()
+                        ? new IOException("its copy is damaged, and no better one has answered: " + e.getMessage(), e)
+                        : e;
             }
-        } catch (DamageException e) {
             custody.setAside(String.valueOf(e.getMessage()));
+            idle.forget();
         }
     }
 
     private long startGeneration(Group successors, List<Peer> absent) throws IOException {
         Optional<Replica> replica = replica();
-        checkState(replica.isPresent() || !hasCopy(), "this member cannot read its copy: %s", lastTrouble);
+        checkState(
+                replica.isPresent() || !hasCopy() || idle.isUnusable(),
+                "this member cannot read its copy: %s",
+                lastTrouble);
         checkState(
                 replica.stream().allMatch(old -> old.group().generation() < successors.generation()),
                 "the catalog has been recovered since");
-        Table table = replica.isPresent() ? replica.get().stopWithWholeLog() : custody.emptyTable();
+        Table table = replica.isPresent()
+                ? replica.get().stopWithWholeLog()
+                : idle.salvage().orElseGet(custody::emptyTable);
         stop();
         FormerMembers.add(table, absent);
         custody.seed(successors, table);
+        idle.forget();
         wake();
         return table.changedAtMillis();
     }

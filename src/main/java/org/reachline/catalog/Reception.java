@@ -3,10 +3,12 @@ package org.reachline.catalog;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
@@ -35,11 +37,8 @@ final class Reception implements AutoCloseable {
         try {
             Request<?> request = Cbor.read(bytes, Request.class);
             CompletableFuture<?> reply = switch (request) {
-                case Request.Look _ ->
-                    CompletableFuture.completedFuture(
-                            new Request.Look.Reply(keeper.hasCopy() ? replica().standing() : null));
-                case Request.Ask ask ->
-                    CompletableFuture.completedFuture(replicaFor(ask.group()).answer(ask));
+                case Request.Look _ -> CompletableFuture.completedFuture(keeper.look());
+                case Request.Ask ask -> CompletableFuture.completedFuture(answer(ask));
                 case Request.Raft call ->
                     CompletableFuture.completedFuture(replicaFor(call.group()).answer(call));
                 case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
@@ -49,6 +48,13 @@ final class Reception implements AutoCloseable {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    private Standing answer(Request.Ask ask) throws IOException {
+        keeper.hearOf(ask.group());
+        Optional<Standing> idle = keeper.idleStanding()
+                .filter(own -> own.group().generation() >= ask.group().generation());
+        return idle.isPresent() ? idle.get() : replicaFor(ask.group()).answer(ask);
     }
 
     private Replica replicaFor(Group callers) throws IOException {

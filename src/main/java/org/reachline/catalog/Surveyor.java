@@ -88,6 +88,10 @@ final class Surveyor {
     }
 
     private void reportWait(Survey survey) {
+        if (survey.showsLoss()) {
+            report("Every catalog member's log has lost acknowledged writes. They wait for 'catalog recover'");
+            return;
+        }
         report("This catalog member has restarted, and waits for a leader or for all members. No answer from: "
                 + survey.silent());
     }

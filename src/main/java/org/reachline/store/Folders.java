@@ -4,11 +4,35 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 
-/** Deletes folders that belong to this process. */
+/**
+ * Lists and deletes folders that belong to this process. Unlike the tests of {@link Files}, these never take an I/O
+ * error for a sign that something is absent.
+ */
 public final class Folders {
     private Folders() {}
+
+    public static boolean exists(Path path) throws IOException {
+        try {
+            Files.readAttributes(path, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    /** Lists what a folder holds, which is nothing if it is absent. */
+    public static List<Path> list(Path folder) throws IOException {
+        try {
+            return MoreFiles.listFiles(folder);
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
+    }
 
     /** Deletes a folder with all that it holds. Symbolic links are not followed. */
     public static void deleteIfExists(Path folder) throws IOException {

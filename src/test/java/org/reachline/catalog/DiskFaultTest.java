@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -38,17 +39,17 @@ class DiskFaultTest {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
-            TestGroup.flipByte(file(group, "a", "/snapshots/"), 10);
-            TestGroup.flipByte(file(group, "b", "/group"), 10);
-            TestGroup.flipByte(file(group, "c", "/log_inprogress"), 20);
-            Files.writeString(file(group, "d", "/raft-meta"), "term=garbage");
+            TestGroup.flipByte(CopyFiles.named(group, "a", "/snapshots/"), 10);
+            TestGroup.flipByte(CopyFiles.named(group, "b", "/group"), 10);
+            TestGroup.flipByte(CopyFiles.named(group, "c", "/log_inprogress"), 20);
+            Files.writeString(CopyFiles.named(group, "d", "/raft-meta"), "term=garbage");
             group.start(group.names);
             assertThat(group.get("job")).isEqualTo("kept");
             group.awaitAllCaughtUp();
             for (String name : List.of("a", "b")) {
                 assertThat(new CatalogFolder(group.folder(name)).asideFolder()).isNotEmptyDirectory();
             }
-            assertThat(file(group, "d", "/raft-meta")).content().doesNotContain("garbage");
+            assertThat(CopyFiles.named(group, "d", "/raft-meta")).content().doesNotContain("garbage");
         }
     }
 
@@ -62,7 +63,7 @@ class DiskFaultTest {
             for (String name : group.names) {
                 byte[] halfAnEntryInPreallocatedSpace = Arrays.copyOf(new byte[] {40, 8, 1, 16}, 4096);
                 Files.write(
-                        file(group, name, "/log_inprogress"),
+                        CopyFiles.named(group, name, "/log_inprogress"),
                         halfAnEntryInPreallocatedSpace,
                         StandardOpenOption.APPEND);
             }
@@ -78,7 +79,7 @@ class DiskFaultTest {
             group.awaitAllCaughtUp();
             group.stop(group.names);
             for (String name : group.names) {
-                Files.writeString(file(group, name, "/raft-meta"), "");
+                Files.writeString(CopyFiles.named(group, name, "/raft-meta"), "");
             }
             group.start(group.names);
             assertThat(group.get("job")).isEqualTo("kept");
@@ -88,7 +89,7 @@ class DiskFaultTest {
     @Test
     void aLogThatEndsBeforeItsSnapshotIsContinuedWithoutAGap() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
-            Path seed = file(group, "a", "/snapshots/");
+            Path seed = CopyFiles.named(group, "a", "/snapshots/");
             group.put("job", "first");
             group.stop("a");
             group.backUp("a");
@@ -96,8 +97,8 @@ class DiskFaultTest {
             group.put("large", "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes()));
             awaitTrue(() -> !Files.exists(seed));
             group.stop("a");
-            Path log =
-                    group.folder("a").relativize(file(group, "a", "/raft-meta").getParent());
+            Path log = group.folder("a")
+                    .relativize(CopyFiles.named(group, "a", "/raft-meta").getParent());
             Folders.deleteIfExists(group.folder("a").resolve(log));
             Files.move(group.folder("a-backup").resolve(log), group.folder("a").resolve(log));
             for (String value : List.of("second", "third")) {
@@ -116,7 +117,7 @@ class DiskFaultTest {
             group.awaitAllCaughtUp();
             String leader = group.leader();
             String wiped = group.except(leader).getFirst();
-            TestGroup.flipByte(file(group, leader, "/snapshots/"), 10);
+            TestGroup.flipByte(CopyFiles.named(group, leader, "/snapshots/"), 10);
             group.stop(wiped);
             group.wipe(wiped);
             group.start(wiped);
@@ -130,10 +131,11 @@ class DiskFaultTest {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "lost");
             group.stop("a");
-            Files.delete(file(group, "a", "/snapshots/"));
+            Files.delete(CopyFiles.named(group, "a", "/snapshots/"));
             group.start("a");
-            awaitTrue(() -> !group.member("a").isMember());
-            assertThat(group.leads()).isEmpty();
+            group.assertStalls();
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("--start-empty");
+            assertThat(CopyFiles.holding(group, "a", "lost")).exists();
         }
     }
 
@@ -143,7 +145,7 @@ class DiskFaultTest {
             group.put("early", "kept");
             group.put("late", "damaged");
             group.stop("a");
-            Path log = file(group, "a", "/log_inprogress");
+            Path log = CopyFiles.named(group, "a", "/log_inprogress");
             TestGroup.flipByte(log, Bytes.indexOf(Files.readAllBytes(log), "damaged".getBytes(UTF_8)));
             group.start("a");
             await(() -> group.standing("a").filter(Standing::leads));
@@ -169,7 +171,7 @@ class DiskFaultTest {
             long next = await(() -> group.standing(leader)).last().index() + 1;
             // The large write fills its segment, so the entry after it goes to a new file, which cannot be made.
             Files.createSymbolicLink(
-                    file(group, full, "/log_inprogress").resolveSibling("log_inprogress_" + (next + 1)),
+                    CopyFiles.named(group, full, "/log_inprogress").resolveSibling("log_inprogress_" + (next + 1)),
                     root.resolve("no/room"));
             lead.write(Map.of("large", new byte[(int) TestGroup.QUICK.snapshotAfterBytes() / 2]), Set.of())
                     .join();
@@ -194,16 +196,14 @@ class DiskFaultTest {
             String leader = group.leader();
             long next = await(() -> group.standing(leader)).last().index() + 1;
             // Each term starts a new file. Whoever is elected cannot make it, until it has restarted.
+            List<Path> obstacles = new ArrayList<>();
             for (String name : group.except(leader)) {
-                Files.createSymbolicLink(
-                        file(group, name, "/log_inprogress").resolveSibling("log_inprogress_" + next),
-                        root.resolve("no/room"));
+                obstacles.add(Files.createSymbolicLink(
+                        CopyFiles.named(group, name, "/log_inprogress").resolveSibling("log_inprogress_" + next),
+                        root.resolve("no/room")));
             }
             group.stop(leader);
-            awaitTrue(() -> group.except(leader).stream()
-                    .anyMatch(name -> group.standing(name)
-                            .filter(standing -> standing.last().index() < next)
-                            .isEmpty()));
+            awaitTrue(() -> !obstacles.stream().allMatch(Files::isSymbolicLink));
             group.start(leader);
             group.put("later", "written");
             assertThat(group.get("job")).isEqualTo("kept");
@@ -230,7 +230,8 @@ class DiskFaultTest {
     void anElectionThatCouldNotStoreItsVoteStartsAgain() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "kept");
-            Path obstacle = Files.createDirectory(file(group, "a", "/raft-meta").resolveSibling("raft-meta.tmp"));
+            Path obstacle = Files.createDirectory(
+                    CopyFiles.named(group, "a", "/raft-meta").resolveSibling("raft-meta.tmp"));
             Catalog.Lead overloaded = await(() -> group.member("a").lead());
             assertThat(TestGroup.succeeds(overloaded.write(Map.of("huge", new byte[256 << 20]), Set.of())))
                     .isFalse();
@@ -244,12 +245,5 @@ class DiskFaultTest {
                 .filter(file -> file.getName().endsWith(".values"))
                 .map(File::toPath)
                 .findFirst();
-    }
-
-    private static Path file(TestGroup group, String member, String part) throws IOException {
-        return group.files(member).stream()
-                .filter(file -> group.folder(member).relativize(file).toString().contains(part))
-                .findFirst()
-                .orElseThrow();
     }
 }

@@ -2,12 +2,12 @@ package org.reachline.catalog.disk;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -36,9 +36,7 @@ public record CatalogFolder(Path folder) {
 
     /** Returns the generation of the current copy, or 0 without one. */
     public long generation() throws IOException {
-        return current()
-                .map(copy -> Long.parseLong(copy.folder().getFileName().toString()))
-                .orElse(0L);
+        return current().map(Copy::generation).orElse(0L);
     }
 
     /** Starts a copy that has yet to be filled by a leader, in place of any earlier generation. */
@@ -93,7 +91,9 @@ public record CatalogFolder(Path folder) {
     private Copy emptyCopy(Group group) throws IOException {
         Copy copy = new Copy(folder.resolve(Long.toString(group.generation())));
         checkState(!copy.exists(), "%s already holds a catalog", copy.folder());
-        Folders.deleteIfExists(copy.folder());
+        if (!Folders.list(copy.folder()).isEmpty()) {
+            setAside(List.of(copy));
+        }
         return copy;
     }
 
@@ -118,16 +118,19 @@ public record CatalogFolder(Path folder) {
 
     /** Lists the copies from the latest generation. */
     private List<Copy> copies() throws IOException {
-        return numbersIn(folder)
-                .map(generation -> new Copy(folder.resolve(generation.toString())))
-                .filter(Copy::exists)
-                .toList();
+        List<Copy> copies = new ArrayList<>();
+        for (long generation : numbersIn(folder).toList()) {
+            Copy copy = new Copy(folder.resolve(Long.toString(generation)));
+            if (copy.exists()) {
+                copies.add(copy);
+            }
+        }
+        return copies;
     }
 
     /** Lists the names that are numbers, from the highest. */
     private static Stream<Long> numbersIn(Path parent) throws IOException {
-        List<Path> entries = Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.of();
-        return entries.stream()
+        return Folders.list(parent).stream()
                 .map(path -> Longs.tryParse(path.getFileName().toString()))
                 .filter(Objects::nonNull)
                 .sorted(Comparator.reverseOrder());

@@ -58,11 +58,10 @@ final class ChecksummedFile {
         if (Files.size(file) < 2 * Integer.BYTES) {
             throw new DamageException(file + " is cut short");
         }
-        try (var input = new DataInputStream(Files.newInputStream(file))) {
-            int checksum = Checksum.reading(beforeChecksum(file, input));
-            if (input.readInt() != checksum) {
-                throw new DamageException(file + " does not match its checksum");
-            }
+        boolean intact = ReadFailure.reading(
+                file, input -> Checksum.reading(beforeChecksum(file, input)) == new DataInputStream(input).readInt());
+        if (!intact) {
+            throw new DamageException(file + " does not match its checksum");
         }
     }
 

@@ -4,13 +4,19 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.store.Cbor;
+import org.reachline.store.DurableFiles;
 import org.reachline.store.Folders;
 
-/** The folder of a member's copy of one generation. The copy exists once its group file does. */
+/** The folder of a member's copy of one generation. The copy exists once its group file does, and stays if that is lost. */
 public record Copy(Path folder) {
     private static final int GROUP_VERSION = 1;
+
+    public long generation() {
+        return Long.parseLong(folder.getFileName().toString());
+    }
 
     public Snapshots snapshots() {
         return new Snapshots(folder.resolve("snapshots"));
@@ -21,12 +27,20 @@ public record Copy(Path folder) {
         return folder.resolve("arriving");
     }
 
-    /** Deletes what is left of snapshots that never arrived whole, and of those that one was replacing. */
+    /**
+     * Deletes what is left of snapshots that never arrived whole, and of those that one has replaced. If the old
+     * snapshot was moved away and the new one did not take its place, the old one comes back.
+     */
     public void clearArrivals() throws IOException {
         Folders.deleteIfExists(arriving());
         for (Path entry : MoreFiles.listFiles(folder)) {
             if (entry.getFileName().toString().startsWith("snapshots.tmp")) {
-                Folders.deleteIfExists(entry);
+                if (Folders.exists(snapshots().folder())) {
+                    DurableFiles.sync(folder);
+                    Folders.deleteIfExists(entry);
+                } else {
+                    Files.move(entry, snapshots().folder(), StandardCopyOption.ATOMIC_MOVE);
+                }
             }
         }
     }
@@ -41,8 +55,13 @@ public record Copy(Path folder) {
         return folder.resolve("log");
     }
 
+    /** Returns the folder in which files of the log are saved before damage is cut from them. */
+    public Path damagedLog() {
+        return folder.resolve("damaged-log");
+    }
+
     public Watermark readWatermark() throws IOException {
-        return new Watermark(folder);
+        return new Watermark(this);
     }
 
     public Group readGroup() throws IOException {
@@ -54,8 +73,13 @@ public record Copy(Path folder) {
         ChecksummedFile.write(groupFile(), GROUP_VERSION, body -> body.write(Cbor.write(group)));
     }
 
-    boolean exists() {
-        return Files.exists(groupFile());
+    /** Throws {@link DamageException} if the group file is missing or has changed. */
+    public void verifyGroup() throws IOException {
+        ChecksummedFile.verify(groupFile());
+    }
+
+    boolean exists() throws IOException {
+        return Folders.exists(groupFile()) || Folders.exists(log());
     }
 
     private Path groupFile() {

@@ -1,6 +1,5 @@
 package org.reachline.catalog.disk;
 
-import com.google.common.io.MoreFiles;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
 
 /**
  * A folder that holds the latest snapshot of a table: an index, named after its position, and the {@link ValueFiles}
@@ -58,10 +59,7 @@ public record Snapshots(Path folder) {
      * stays whole until that is done. Throws {@link DamageException} if a file is damaged or missing.
      */
     public Opened open() throws IOException {
-        Optional<Path> latest = list().stream()
-                .filter(file ->
-                        INDEX_NAME.matcher(file.getFileName().toString()).matches())
-                .max(Comparator.naturalOrder());
+        Optional<Path> latest = latestIndex();
         if (latest.isEmpty()) {
             keepOnly(List.of());
             return new Opened(newTable(), Optional.empty());
@@ -72,11 +70,32 @@ public record Snapshots(Path folder) {
                 (version, body) -> version == 1 ? upgrade(latest.get(), body) : open(TableIndex.readFrom(body)));
     }
 
+    /** Returns the position of the latest snapshot, and changes nothing. */
+    public Position position() throws IOException {
+        Optional<Path> latest = latestIndex();
+        return latest.isEmpty()
+                ? Position.NONE
+                : ChecksummedFile.read(
+                        latest.get(),
+                        VERSION,
+                        (_, body) -> TableIndex.readHeader(body).position());
+    }
+
+    private Optional<Path> latestIndex() throws IOException {
+        return Folders.list(folder).stream()
+                .filter(file ->
+                        INDEX_NAME.matcher(file.getFileName().toString()).matches())
+                .max(Comparator.naturalOrder());
+    }
+
     private Opened open(TableIndex index) throws IOException {
         Snapshot snapshot = describe(index);
         for (Path file : snapshot.valueFiles()) {
             Snapshot.verify(file);
         }
+        // Its writer may have died before its name was durable, and what it replaces is about to be deleted.
+        DurableFiles.sync(folder);
+        DurableFiles.sync(folder.resolve(".."));
         keepOnly(snapshot.files());
         return new Opened(new Table(valueFiles(), index), Optional.of(snapshot));
     }
@@ -103,15 +122,11 @@ public record Snapshots(Path folder) {
 
     private void keepOnly(List<Path> files) throws IOException {
         Set<Path> kept = Set.copyOf(files);
-        for (Path file : list()) {
+        for (Path file : Folders.list(folder)) {
             if (!kept.contains(file)) {
                 Files.delete(file);
             }
         }
-    }
-
-    private List<Path> list() throws IOException {
-        return Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.of();
     }
 
     private ValueFiles valueFiles() {

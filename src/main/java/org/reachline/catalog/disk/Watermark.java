@@ -1,70 +1,101 @@
 package org.reachline.catalog.disk;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
-import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
 
 /**
- * How far a catalog's only member has acknowledged its log. With nobody to ask, this is how it tells a damaged end from
- * one that a crash tore before it was acknowledged. Thread-safe.
+ * The last write that a copy knows to be committed. It tells a log that has lost acknowledged entries from one whose
+ * end a crash tore before it was acknowledged. Thread-safe.
  *
- * <p>The mark is the name of an empty file, so it cannot be torn. It is raised after the log is synced and is not
- * synced itself: a power cut may leave it too low, never too high.
+ * <p>The mark is the name of an empty file, so it cannot be torn: {@code acknowledged-TERM-INDEX}, or {@code
+ * lost-TERM-INDEX} while the log lacks that write. It is raised after the write is committed and is not synced itself:
+ * a power cut may leave it too low, never too high.
+ *
+ * <p>The first form of the name has no term, and shows a loss by the folder of damaged files beside it.
  */
 public final class Watermark {
-    private static final String PREFIX = "acknowledged-";
+    private static final Pattern NAME = Pattern.compile("(acknowledged|lost)-(?:(\\d{1,18})-)?(\\d{1,18})");
 
     private final Path folder;
-    private long index;
+    private Path file;
+    private Position mark = Position.NONE;
+    private boolean lost;
 
-    Watermark(Path folder) throws IOException {
-        this.folder = folder;
-        index = MoreFiles.listFiles(folder).stream()
-                .map(file -> file.getFileName().toString())
-                .filter(name -> name.startsWith(PREFIX))
-                .map(name -> Longs.tryParse(name.substring(PREFIX.length())))
-                .filter(Objects::nonNull)
-                .reduce(0L, Math::max);
-    }
-
-    public synchronized void raise(long acknowledged) throws IOException {
-        if (acknowledged > index) {
-            if (Files.exists(file(index))) {
-                Files.move(file(index), file(acknowledged), StandardCopyOption.ATOMIC_MOVE);
-            } else {
-                Files.createFile(file(acknowledged));
+    Watermark(Copy copy) throws IOException {
+        folder = copy.folder();
+        file = file(mark, false);
+        for (Path entry : MoreFiles.listFiles(folder)) {
+            Matcher name = NAME.matcher(entry.getFileName().toString());
+            if (name.matches()) {
+                boolean hasTerm = name.group(2) != null;
+                var found = new Position(hasTerm ? Long.parseLong(name.group(2)) : 0, Long.parseLong(name.group(3)));
+                if (found.compareTo(mark) > 0) {
+                    file = entry;
+                    mark = found;
+                    lost = hasTerm ? name.group(1).equals("lost") : Folders.exists(copy.damagedLog());
+                }
             }
-            index = acknowledged;
         }
     }
 
-    /** Notes for good if the log ends below the mark, and saves its files, which are about to be cut. */
-    public synchronized void compare(long logEnd, Path logFolder) throws IOException {
-        if (logEnd < index && !showsLoss()) {
-            Files.createDirectory(damagedLog());
+    public synchronized Position position() {
+        return mark;
+    }
+
+    /** Tells whether this copy's log has lost the marked write, and has not got it back from another member. */
+    public synchronized boolean showsLoss() {
+        return lost;
+    }
+
+    /** Notes a committed write that this copy holds. */
+    public synchronized void raise(Position committed) throws IOException {
+        if (committed.compareTo(mark) > 0 || (lost && committed.equals(mark))) {
+            move(committed, false);
+        }
+    }
+
+    /**
+     * Notes durably whether the sound part of the log lacks the marked write.
+     *
+     * @param formerIndex how far the log's files show that it once went, which stands in for a mark that was never set
+     */
+    public synchronized void compare(Position logEnd, long formerIndex) throws IOException {
+        boolean unset = mark.equals(Position.NONE);
+        Position wanted = mark;
+        if (mark.term() == 0) {
+            long index = Math.max(unset ? formerIndex : mark.index(), lost ? logEnd.index() + 1 : -1);
+            // The term is unknown. This one keeps the order of the two indexes, and is never too high.
+            wanted = new Position(index >= logEnd.index() ? logEnd.term() : 0, index);
+        }
+        boolean falls = wanted.compareTo(logEnd) > 0;
+        if (falls || !unset) {
+            move(wanted, lost || falls);
             DurableFiles.sync(folder);
-            for (Path file : Files.isDirectory(logFolder) ? MoreFiles.listFiles(logFolder) : List.<Path>of()) {
-                Files.copy(file, damagedLog().resolve(file.getFileName()));
-            }
         }
     }
 
-    /** Tells whether this copy has ever lacked an entry that it acknowledged. */
-    public boolean showsLoss() {
-        return Files.exists(damagedLog());
+    private void move(Position target, boolean isLost) throws IOException {
+        Path renamed = file(target, isLost);
+        try {
+            Files.move(file, renamed, StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException firstMark) {
+            Files.write(renamed, new byte[0]);
+        }
+        file = renamed;
+        mark = target;
+        lost = isLost;
     }
 
-    private Path damagedLog() {
-        return folder.resolve("damaged-log");
-    }
-
-    private Path file(long mark) {
-        return folder.resolve(PREFIX + mark);
+    private Path file(Position position, boolean isLost) {
+        return folder.resolve((isLost ? "lost-" : "acknowledged-") + position.term() + "-" + position.index());
     }
 }

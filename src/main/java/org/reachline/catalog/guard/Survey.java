@@ -35,6 +35,13 @@ public record Survey(Standing own, List<Standing> others) {
                 .map(leader -> new Departure(leader.group().generation(), leader.last()));
     }
 
+    /** Tells whether all have answered, and a write that one of them knew to be committed is in no log. */
+    public boolean showsLoss() {
+        return silent().isEmpty()
+                && all().filter(this::isCredible)
+                        .anyMatch(standing -> standing.acknowledged().compareTo(best().last()) > 0);
+    }
+
     /** Returns the floor, if these standings are enough to know one. */
     public Optional<Floor> floor() {
         if (departure().isPresent()
@@ -67,12 +74,13 @@ public record Survey(Standing own, List<Standing> others) {
 
     /**
      * Once all have answered, whatever survives anywhere is in the most complete log. If that is empty, everything is
-     * lost, and only the operator may start anew.
+     * lost. Only the operator may accept that, or the loss of a part.
      */
     private Optional<Floor> floorOfAll() {
         if (!silent().isEmpty()
                 || !group().contains(own.member())
-                || best().last().equals(Position.NONE)) {
+                || best().last().equals(Position.NONE)
+                || showsLoss()) {
             return Optional.empty();
         }
         return Optional.of(new Floor(all().mapToLong(Standing::term).max().orElseThrow(), best().last()));

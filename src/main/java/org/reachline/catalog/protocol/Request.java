@@ -38,8 +38,12 @@ public sealed interface Request<R> {
 
     /** The operator's question for a node's standing. It changes nothing. */
     record Look() implements Request<Look.Reply> {
-        /** A node that holds no copy of the catalog has no standing. */
-        public record Reply(@Nullable Standing standing) {}
+        /**
+         * A node that holds no copy of the catalog has no standing.
+         *
+         * @param damaged whether its copy serves only for a recovery, which would get as far as the standing tells
+         */
+        public record Reply(@Nullable Standing standing, boolean damaged) {}
 
         @Override
         public Class<Look.Reply> replyType() {

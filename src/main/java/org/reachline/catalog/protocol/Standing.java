@@ -9,10 +9,18 @@ import org.reachline.transport.Peer;
  *
  * @param joining the node that this member, as the leader, is adding to the group
  * @param last the end of its log
+ * @param acknowledged the last write that it knew to be committed, even if its log has since lost that
  * @param admitted whether its votes and acknowledgements count again since it last started
  */
 public record Standing(
-        Peer member, Group group, @Nullable Peer joining, long term, Position last, boolean admitted, boolean leads) {
+        Peer member,
+        Group group,
+        @Nullable Peer joining,
+        long term,
+        Position last,
+        Position acknowledged,
+        boolean admitted,
+        boolean leads) {
     /** Orders members from the least complete copy to the most. */
     public static final Comparator<Standing> BY_COMPLETENESS = Comparator.comparingLong(
                     (Standing standing) -> standing.group().generation())

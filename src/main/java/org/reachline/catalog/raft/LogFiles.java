@@ -1,98 +1,87 @@
 package org.reachline.catalog.raft;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Splitter;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.util.SizeInBytes;
-import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.DurableFiles;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.reachline.store.Folders;
 
 /**
- * Checks the log's files before Ratis opens them. Ratis reports damage with exceptions of any kind. It would also
- * accept a log that ends before its snapshot, append after the gap, and refuse the result at the next start.
+ * The log's files as they were read, sorted by what is to become of them. Reading changes nothing.
+ *
+ * @param covered the files that hold nothing beyond the snapshot
+ * @param kept the files that continue the snapshot; the last may end in damage
+ * @param dropped the files from the first gap or damage on that add no entry
+ * @param end the last entry before any gap or damage, or else the snapshot's
+ * @param formerIndex how far the files' names show that the log once went
  */
-final class LogFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
-    private static final String OPEN_PREFIX = "log_inprogress_";
-    private static final String CLOSED_PREFIX = "log_";
+record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dropped, Position end, long formerIndex) {
+    /** A file, and its last sound entry. */
+    record Kept(SegmentFile file, Position end) {
+        /** Passes on what a second read of the file gave. */
+        SegmentFile.Contents requireSame(SegmentFile.Contents contents) throws IOException {
+            if (!contents.end().equals(end)) {
+                throw new IOException(file.path() + " has changed between two reads");
+            }
+            return contents;
+        }
+    }
 
-    private LogFiles() {}
+    interface Reader {
+        SegmentFile.Contents read(SegmentFile file) throws IOException;
+    }
 
-    /**
-     * Deletes the files that the snapshot covers, and returns where the log ends. Throws {@link DamageException} unless
-     * the other files continue the snapshot, and are whole but for the end of the last.
-     */
-    static Position inspect(Path folder, Position snapshot) throws IOException {
+    static LogFiles read(Path folder, Position snapshot, Reader reader) throws IOException {
+        List<SegmentFile> covered = new ArrayList<>();
+        List<Kept> kept = new ArrayList<>();
+        List<SegmentFile> dropped = new ArrayList<>();
         Position end = snapshot;
-        for (LogSegmentPath segment : segments(folder)) {
-            Path file = segment.getPath();
-            String name = file.getFileName().toString();
-            boolean open = name.startsWith(OPEN_PREFIX);
-            List<String> bounds =
-                    Splitter.on('-').splitToList(name.substring((open ? OPEN_PREFIX : CLOSED_PREFIX).length()));
-            Position sound = lastSoundEntry(segment);
-            long last = open ? sound.index() : Long.parseLong(bounds.getLast());
-            if (last <= snapshot.index()) {
-                Files.delete(file);
-            } else if (Long.parseLong(bounds.getFirst()) > end.index() + 1 || sound.index() != last) {
-                throw new DamageException("entries in or before " + file + " are missing");
-            } else {
-                // Ratis takes all that it reads for synced, but a killed process leaves its last writes in the cache.
-                DurableFiles.sync(file);
+        long formerIndex = snapshot.index();
+        for (SegmentFile file : list(folder)) {
+            formerIndex = Math.max(formerIndex, file.isOpen() ? file.first() - 1 : file.last());
+            boolean follows = kept.isEmpty() ? file.first() <= end.index() + 1 : file.first() == end.index() + 1;
+            if (file.last() <= snapshot.index()) {
+                covered.add(file);
+                continue;
+            }
+            Position sound = follows ? reader.read(file).end() : Position.NONE;
+            if (sound.index() > end.index()) {
+                kept.add(new Kept(file, sound));
                 end = sound;
+            } else {
+                dropped.add(file);
             }
         }
-        return end;
+        return new LogFiles(covered, kept, dropped, end, formerIndex);
     }
 
-    /** Lists the log's files and, unlike Ratis's own listing, deletes no empty one. */
-    static List<Path> list(Path folder) throws IOException {
-        return MoreFiles.listFiles(folder).stream()
-                .filter(file -> file.getFileName().toString().startsWith(CLOSED_PREFIX) && Files.isRegularFile(file))
+    /** Lists the log's files in order and, unlike Ratis's own listing, deletes no empty one. */
+    private static List<SegmentFile> list(Path folder) throws IOException {
+        return Folders.list(folder).stream()
+                .flatMap(path -> SegmentFile.named(path).stream())
+                .sorted(Comparator.comparingLong(SegmentFile::first).thenComparingLong(SegmentFile::last))
                 .toList();
     }
 
-    private static List<LogSegmentPath> segments(Path folder) throws IOException {
-        List<Path> files = Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.of();
-        return files.stream()
-                .map(LogSegmentPath::matchLogSegment)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-                .toList();
+    /** Like {@link #list}, without names that lead to no file. */
+    static List<SegmentFile> listPresent(Path folder) throws IOException {
+        List<SegmentFile> present = new ArrayList<>();
+        for (SegmentFile file : list(folder)) {
+            if (Folders.exists(file.path())) {
+                present.add(file);
+            }
+        }
+        return present;
     }
 
-    private static Position lastSoundEntry(LogSegmentPath segment) throws IOException {
-        var last = new AtomicReference<>(Position.NONE);
-        try {
-            if (Files.isRegularFile(segment.getPath())) {
-                LogSegment.readSegmentFile(
-                        segment.getPath().toFile(),
-                        segment.getStartEnd(),
-                        SizeInBytes.valueOf(RaftSettings.MESSAGE_BYTES),
-                        RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
-                        null,
-                        entry -> last.set(new Position(entry.getTerm(), entry.getIndex())));
+    /** Throws if two files claim one entry, as after a truncation that failed. Ratis ignores such a failure. */
+    static void requireNoOverlap(List<SegmentFile> files) throws IOException {
+        for (int i = 1; i < files.size(); i++) {
+            if (files.get(i).first() <= files.get(i - 1).last()) {
+                throw new IOException(files.get(i - 1).path() + " was not cut or closed");
             }
-        } catch (FileSystemException cannotOpen) {
-            throw cannotOpen;
-        } catch (IOException e) {
-            LOG.warn("The end of {} is torn or damaged, and is dropped: {}", segment.getPath(), e.getMessage());
         }
-        return requireNonNull(last.get());
     }
 }

@@ -3,10 +3,13 @@ package org.reachline.catalog.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.store.DurableFiles;
 
 /**
@@ -15,15 +18,27 @@ import org.reachline.store.DurableFiles;
  * the group file has the members.
  */
 final class MetaFiles {
+    private static final String TERM_FILE = "raft-meta";
     private static final Pattern STORED_TERM = Pattern.compile("^term=([0-9]{1,18})$", Pattern.MULTILINE);
 
     private MetaFiles() {}
 
     static void renew(Path folder, long leastTerm) throws IOException {
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
-        Path file = folder.resolve("raft-meta");
-        Matcher stored = STORED_TERM.matcher(Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "");
-        long term = Math.max(leastTerm, stored.find() ? Long.parseLong(stored.group(1)) : 0);
-        DurableFiles.write(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+        // A run that Ratis never finished closing keeps its lock. The node's own lock keeps other processes out.
+        Files.deleteIfExists(folder.resolveSibling("in_use.lock"));
+        long term = Math.max(leastTerm, term(folder));
+        DurableFiles.write(folder.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+    }
+
+    /** Returns the stored term, or 0 if it is lost. */
+    static long term(Path folder) throws IOException {
+        try {
+            byte[] bytes = ReadFailure.reading(folder.resolve(TERM_FILE), InputStream::readAllBytes);
+            Matcher stored = STORED_TERM.matcher(new String(bytes, UTF_8));
+            return stored.find() ? Long.parseLong(stored.group(1)) : 0;
+        } catch (NoSuchFileException | ReadFailure _) {
+            return 0;
+        }
     }
 }

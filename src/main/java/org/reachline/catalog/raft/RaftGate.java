@@ -88,11 +88,19 @@ final class RaftGate {
             machine.snapshots().clearArrivals();
             dropConflictingEntries(position);
         }
-        InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
-        if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
-            machine.snapshots().syncArrival(chunk);
+        try {
+            InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
+            if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+                machine.snapshots().syncArrival(chunk);
+            }
+            return reply;
+        } catch (IOException | RuntimeException e) {
+            if (chunk.getDone()) {
+                // Ratis may have gone on to a snapshot that is not durable, or be left between the two.
+                replica.fail("it cannot take a snapshot in: " + Throwables.getRootCause(e));
+            }
+            throw e;
         }
-        return reply;
     }
 
     /** Ratis keeps a log that reaches beyond an arriving snapshot, even one that contradicts it. */

@@ -135,6 +135,10 @@ final class RaftLinks implements RaftServerRpc {
 
     private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, long ticket, MessageLite message)
             throws IOException {
+        // Ratis may outlive its run, and the next run has the disk.
+        if (replica.hasFailed()) {
+            throw new IOException("this member has stopped");
+        }
         String name = header.getReplyId().toStringUtf8();
         Group group = replica.invited();
         Peer peer = group.member(name).orElseThrow(() -> new IOException(name + " is no member"));

@@ -42,10 +42,9 @@ final class RaftServers {
         }
         RaftGroupId groupId = RaftTypes.groupId(group.generation());
         Path files = files(copy, group);
-        Position end = LogFiles.inspect(files, machine.snapshotPosition());
+        Position end = LogRenewal.renew(copy, files, machine.snapshotPosition(), machine.watermark());
         long leastTerm = end.term();
         if (group.members().size() == 1) {
-            copy.readWatermark().compare(end.index(), files);
             // If the disk is a restored backup, only the clock keeps it from leading in a term again. Attempts are
             // numbered by their term, and other nodes may still run those of the lost one.
             leastTerm = Math.max(leastTerm, Instant.now().getEpochSecond());

@@ -66,10 +66,8 @@ final class RaftSettings {
         // Logging the commit index would cost a second sync for each write.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(settings, false);
         RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(settings, false);
-        // A power cut can tear the last entry on every member. What comes before it is an older disk, as the guard
-        // expects.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(
-                settings, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // The log is sound when Ratis opens it. The other policy would cut it wherever a read fails.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(settings, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
     }
 
     private static TimeDuration millis(long millis) {

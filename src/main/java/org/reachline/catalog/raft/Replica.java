@@ -21,7 +21,6 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
-import org.reachline.catalog.disk.Watermark;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Group;
@@ -48,7 +47,7 @@ public final class Replica implements AutoCloseable {
     private final Guard guard = new Guard();
     private final TableMachine machine;
     private final RaftServer.Division division;
-    private final Watermark watermark;
+    private final Scrubber scrubber;
     private final RaftLinks links;
     private final RaftGate gate;
     private final RaftClient client;
@@ -68,12 +67,13 @@ public final class Replica implements AutoCloseable {
         self = transport.self();
         generation = group.generation();
         machine = new TableMachine(copy, group, this::fail);
-        watermark = copy.readWatermark();
         links = new RaftLinks(transport, guard, this, machine);
         RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(generation));
         gate = new RaftGate(guard, division, machine, this);
         client = new RaftClient(server, RaftTypes.groupId(generation));
+        scrubber = new Scrubber(
+                copy, RaftServers.files(copy, group), machine, this::lastSettledIndex, tuning.checkEvery());
         RaftServers.start(division);
     }
 
@@ -119,7 +119,7 @@ public final class Replica implements AutoCloseable {
 
     /** Tells whether this is the only copy, and has lost entries that it acknowledged. */
     public boolean hasLostWrites() {
-        return watermark.showsLoss();
+        return machine.watermark().showsLoss() && group().members().size() == 1;
     }
 
     /** Tells whether this run has failed because its copy has one member, and the catalog has since got others. */
@@ -158,7 +158,8 @@ public final class Replica implements AutoCloseable {
                     division.getInfo().getCurrentTerm(), floor.map(Floor::term).orElse(0L));
             boolean leads =
                     division.getInfo().isLeader() && term == division.getInfo().getCurrentTerm();
-            return new Standing(self, group(), joiner, term, last(), floor.isPresent(), leads);
+            Position acknowledged = machine.watermark().position();
+            return new Standing(self, group(), joiner, term, last(), acknowledged, floor.isPresent(), leads);
         }
     }
 
@@ -185,8 +186,8 @@ public final class Replica implements AutoCloseable {
     /** Blocks until {@link Changes} are durable on a majority and applied here. For one thread in each term. */
     public void write(long term, byte[] changes) throws IOException {
         client.write(term, changes);
-        if (group().members().size() == 1) {
-            watermark.raise(machine.table().position().index());
+        if (hasFailed()) {
+            throw new IOException("this member has stopped: " + failure);
         }
     }
 
@@ -226,7 +227,7 @@ public final class Replica implements AutoCloseable {
         if (machine.isSnapshotDue(tuning.snapshotAfterBytes())) {
             client.requestSnapshot();
         }
-        machine.scrub();
+        scrubber.takeTurnIfDue();
         if (links.hasStoppedCanvassing(division.getInfo().isCandidate())) {
             fail("its election has stopped");
         }
@@ -252,6 +253,10 @@ public final class Replica implements AutoCloseable {
         return joiner == null ? group() : group().with(joiner);
     }
 
+    boolean hasFailed() {
+        return failure != null;
+    }
+
     void fail(String reason) {
         if (failure == null) {
             failure = reason;
@@ -262,6 +267,12 @@ public final class Replica implements AutoCloseable {
         TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
         return Comparators.max(
                 machine.snapshotPosition(), entry == null ? Position.NONE : RaftTypes.position(entry.toProto()));
+    }
+
+    private long lastSettledIndex() {
+        return Math.min(
+                division.getRaftLog().getLastCommittedIndex(),
+                division.getRaftLog().getFlushIndex());
     }
 
     private boolean isServing() {

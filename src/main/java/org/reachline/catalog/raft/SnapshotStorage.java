@@ -19,6 +19,7 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Snapshot;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
 
 /** Shows Ratis a copy's latest snapshot, and looks after those that are sent or arrive. Thread-safe. */
 final class SnapshotStorage implements StateMachineStorage {
@@ -79,17 +80,28 @@ final class SnapshotStorage implements StateMachineStorage {
         copy.clearArrivals();
     }
 
-    /** Makes each file durable once it has arrived, and then the whole snapshot, which Ratis does not. */
+    /** Makes each file durable once it has arrived, and then the snapshot's name, which Ratis does not. */
     void syncArrival(SnapshotChunkProto chunk) throws IOException {
-        Path folder = chunk.getDone()
-                ? copy.snapshots().folder()
-                : copy.arriving().resolve("snapshot-" + chunk.getRequestId());
-        for (Path file : filesEndingIn(chunk)) {
-            DurableFiles.sync(folder.resolve(file.getFileName()));
-        }
         if (chunk.getDone()) {
-            DurableFiles.sync(folder);
             DurableFiles.sync(copy.folder());
+            return;
+        }
+        for (Path file : filesEndingIn(chunk)) {
+            DurableFiles.sync(
+                    copy.arriving().resolve("snapshot-" + chunk.getRequestId()).resolve(file.getFileName()));
+        }
+    }
+
+    /** Makes a snapshot that has arrived whole durable, before it replaces the old one. */
+    void syncBeforeReplacing() throws IOException {
+        for (Path folder : Folders.list(copy.arriving())) {
+            for (Path file : Folders.list(folder)) {
+                // Ratis adds a file with a digest to each, which nothing reads.
+                if (!file.toString().endsWith(".md5")) {
+                    DurableFiles.sync(file);
+                }
+            }
+            DurableFiles.sync(folder);
         }
     }
 

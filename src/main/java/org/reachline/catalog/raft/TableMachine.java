@@ -2,12 +2,10 @@ package org.reachline.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,12 +24,16 @@ import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Snapshot;
 import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.disk.Watermark;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ratis's view of a member's table, snapshots and group file. Thread-safe. */
 final class TableMachine extends BaseStateMachine {
@@ -44,27 +46,26 @@ final class TableMachine extends BaseStateMachine {
     /** A new snapshot would break off the sending of the old one, so it waits for up to this many times as much log. */
     private static final int DELAY_WHILE_SENDING = 16;
 
-    /** One file in this time checks a full catalog about three times a day. */
-    private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
+    private static final Logger LOG = LoggerFactory.getLogger(TableMachine.class);
 
     private final Copy copy;
     private final Consumer<String> onFailure;
-    private final Stopwatch sinceScrub = Stopwatch.createStarted();
+    private final Watermark watermark;
     private final Path logFolder;
     private final SnapshotStorage snapshots;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile Replay replay;
     private volatile boolean installing;
     private boolean frozen;
-    private int scrubs;
     private Group storedGroup;
-    private List<Path> syncedLogFiles = List.of();
+    private List<SegmentFile> syncedLogFiles = List.of();
 
     TableMachine(Copy copy, Group group, Consumer<String> onFailure) throws IOException {
         this.copy = copy;
         this.onFailure = onFailure;
         logFolder = RaftServers.files(copy, group);
         storedGroup = group;
+        watermark = copy.readWatermark();
         snapshots = new SnapshotStorage(copy);
         snapshots.clearArrivals();
         replay = load();
@@ -72,6 +73,10 @@ final class TableMachine extends BaseStateMachine {
 
     Table table() {
         return replay.table();
+    }
+
+    Watermark watermark() {
+        return watermark;
     }
 
     SnapshotStorage snapshots() {
@@ -116,6 +121,9 @@ final class TableMachine extends BaseStateMachine {
             boolean applied = replay.apply(entry);
             if (mayWrite()) {
                 table().spill();
+                if (applied && table().position().index() == entry.getIndex()) {
+                    watermark.raise(table().position());
+                }
             }
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             bytesSinceSnapshot.addAndGet(ENTRY_OVERHEAD_BYTES + entry.getSerializedSize());
@@ -160,11 +168,12 @@ final class TableMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
         try {
-            List<Path> files = LogFiles.list(logFolder);
+            List<SegmentFile> files = LogFiles.listPresent(logFolder);
             if (!files.equals(syncedLogFiles)) {
-                for (Path file : files) {
+                LogFiles.requireNoOverlap(files);
+                for (SegmentFile file : files) {
                     if (!syncedLogFiles.contains(file)) {
-                        DurableFiles.sync(file);
+                        DurableFiles.sync(file.path());
                     }
                 }
                 DurableFiles.sync(logFolder);
@@ -192,8 +201,8 @@ final class TableMachine extends BaseStateMachine {
     }
 
     /**
-     * Throws if a file of the snapshot has rotted. The index is then written anew from memory. Values cannot be, so this
-     * run ends, and the next one sets the copy aside.
+     * Throws if a file of the snapshot has rotted or cannot be read. The index is then written anew from memory. Values cannot be, so this
+     * run ends, and the next one checks the whole copy.
      */
     synchronized void verify(Path file) throws IOException {
         List<Path> files = snapshots.files();
@@ -201,7 +210,7 @@ final class TableMachine extends BaseStateMachine {
             if (mayWrite() && files.contains(file)) {
                 Snapshot.verify(file);
             }
-        } catch (DamageException e) {
+        } catch (DamageException | ReadFailure e) {
             if (file.equals(files.getFirst())) {
                 takeSnapshot();
             } else {
@@ -211,18 +220,34 @@ final class TableMachine extends BaseStateMachine {
         }
     }
 
-    /** Verifies the next file if it is time, so that rot is found while other members have a sound copy. One thread. */
-    void scrub() throws IOException {
-        List<Path> files = snapshots.files();
-        if (sinceScrub.elapsed().compareTo(SCRUB_PAUSE) >= 0 && !files.isEmpty()) {
-            sinceScrub.reset().start();
-            verify(files.get(scrubs++ % files.size()));
+    /**
+     * Ends this run, and saves the table in a snapshot, so that the next run needs nothing of the log that was applied.
+     * A run that has failed acknowledges no more writes.
+     */
+    synchronized void abandonLog(String reason) throws IOException {
+        onFailure.accept(reason);
+        takeSnapshot();
+        freeze();
+    }
+
+    synchronized void rewriteGroup(IOException damage) throws IOException {
+        if (!frozen) {
+            LOG.warn("Writing a file of the catalog anew, since {}", damage.getMessage());
+            copy.writeGroup(storedGroup);
         }
     }
 
+    /** Is called when a snapshot has arrived whole, just before it replaces this copy's own. */
     @Override
-    public synchronized void pause() {
-        installing = true;
+    public void pause() {
+        try {
+            snapshots.syncBeforeReplacing();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        synchronized (this) {
+            installing = true;
+        }
     }
 
     @Override
@@ -233,6 +258,9 @@ final class TableMachine extends BaseStateMachine {
     @Override
     public synchronized void reinitialize() throws IOException {
         replay = load();
+        if (!frozen) {
+            watermark.raise(table().position());
+        }
         installing = false;
     }
 

@@ -7,7 +7,13 @@ import java.time.Duration;
  *
  * @param electionTimeout the least silence of a leader after which a member stands for election
  * @param snapshotAfterBytes the least space that a snapshot frees, in the log and in files of values
+ * @param checkEvery how often a running member checks files, and how long reads must fail before that is damage. A
+ *     minute checks a full catalog about three times a day.
  */
-public record Tuning(Duration electionTimeout, long snapshotAfterBytes) {
+public record Tuning(Duration electionTimeout, long snapshotAfterBytes, Duration checkEvery) {
     public static final Tuning DEFAULT = new Tuning(Duration.ofMillis(1200), 16 << 20);
+
+    public Tuning(Duration electionTimeout, long snapshotAfterBytes) {
+        this(electionTimeout, snapshotAfterBytes, Duration.ofMinutes(1));
+    }
 }

@@ -94,6 +94,7 @@ class SurveyTest {
     }
 
     private static Standing standing(String name, long term, long index, boolean admitted, boolean leads) {
-        return new Standing(MemoryNetwork.peer(name), FIVE, null, term, new Position(term, index), admitted, leads);
+        return new Standing(
+                MemoryNetwork.peer(name), FIVE, null, term, new Position(term, index), Position.NONE, admitted, leads);
     }
 }

@@ -1,0 +1,138 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.raft.StoredCopy;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
+
+/**
+ * What is known of this node's copy while no run starts on it. Any thread may ask, and one thread takes notes.
+ *
+ * <ul>
+ *   <li>A copy that can be read but not written vouches for the others with what its files hold.
+ *   <li>A copy that is damaged, or whose reads keep failing, is <em>unusable</em>. It vouches for nobody, and stays in
+ *       place until a better one has answered. If its snapshot is whole, a recovery can start from it.
+ * </ul>
+ */
+final class IdleCopy {
+    private sealed interface State {}
+
+    private record Unknown() implements State {}
+
+    private record Sound(Standing standing) implements State {}
+
+    /** Has no standing if nothing can be salvaged. */
+    private record Unusable(StoredCopy stored, @Nullable Standing salvageable) implements State {}
+
+    private final Transport transport;
+    private final List<Peer> listed;
+    private final Duration patience;
+    private final Stopwatch sinceReadsFail = Stopwatch.createUnstarted();
+    private volatile State state = new Unknown();
+    private volatile List<Peer> callers = List.of();
+
+    /** Reads may fail for as long as the patience before the copy is unusable. */
+    IdleCopy(Transport transport, List<Peer> listed, Duration patience) {
+        this.transport = transport;
+        this.listed = listed;
+        this.patience = patience;
+    }
+
+    /** Returns what the files held after the last start that failed. No run has changed them since. */
+    Optional<Standing> standing() {
+        return state instanceof Sound(Standing standing) ? Optional.of(standing) : Optional.empty();
+    }
+
+    Request.Look.Reply look(Copy copy) throws IOException {
+        return switch (state) {
+            case Unknown _ -> new Request.Look.Reply(read(copy), false);
+            case Sound(Standing standing) -> new Request.Look.Reply(standing, false);
+            case Unusable unusable -> new Request.Look.Reply(unusable.salvageable(), true);
+        };
+    }
+
+    boolean isUnusable() {
+        return state instanceof Unusable;
+    }
+
+    void hearOf(Group group) {
+        callers = group.members();
+    }
+
+    /** Must be called before a run takes part in the catalog, and when the copy is given up. */
+    void forget() {
+        state = new Unknown();
+        sinceReadsFail.reset();
+    }
+
+    void noteFailedStart(Copy copy, IOException failure) throws IOException {
+        boolean unreadable = failure instanceof ReadFailure;
+        if (!unreadable) {
+            sinceReadsFail.reset();
+        } else if (!sinceReadsFail.isRunning()) {
+            sinceReadsFail.start();
+        }
+        if (failure instanceof DamageException
+                || (unreadable && sinceReadsFail.elapsed().compareTo(patience) >= 0)) {
+            state = unusable(copy);
+            return;
+        }
+        try {
+            state = unreadable ? new Unknown() : new Sound(read(copy));
+        } catch (IOException _) {
+            state = new Unknown();
+        }
+    }
+
+    /** Tells whether the copy is unusable, and another holds all that it knew to be committed. Blocks for a while. */
+    boolean canBeReplaced(Copy copy) throws IOException {
+        if (!(state instanceof Unusable unusable)) {
+            return false;
+        }
+        List<Peer> nodes = Stream.of(listed, callers, unusable.stored().group().members())
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        return Census.take(transport, nodes)
+                .hasCopyThatReaches(copy.generation(), copy.readWatermark().position());
+    }
+
+    /** Returns what is left of an unusable copy, if anything is. */
+    Optional<Table> salvage() throws IOException {
+        return state instanceof Unusable unusable && unusable.salvageable() != null
+                ? Optional.of(unusable.stored().salvage())
+                : Optional.empty();
+    }
+
+    private Standing read(Copy copy) throws IOException {
+        return new StoredCopy(transport.self(), copy, copy.readGroup()).standing();
+    }
+
+    private Unusable unusable(Copy copy) throws IOException {
+        Group group;
+        try {
+            group = copy.readGroup();
+        } catch (DamageException | ReadFailure _) {
+            group = new Group(copy.generation(), listed.isEmpty() ? List.of(transport.self()) : listed);
+        }
+        StoredCopy stored = new StoredCopy(transport.self(), copy, group);
+        try {
+            return new Unusable(stored, stored.salvageable());
+        } catch (DamageException | ReadFailure _) {
+            return new Unusable(stored, null);
+        }
+    }
+}

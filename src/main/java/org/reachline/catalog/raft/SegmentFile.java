@@ -1,0 +1,133 @@
+package org.reachline.catalog.raft;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.io.ByteStreams;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.reachline.catalog.disk.ReadFailure;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.store.Checksum;
+
+/**
+ * One file of Ratis's log: a header, and for each entry its length, its bytes and the checksum of both. Zeros may
+ * follow. Ratis's own reader throws the same exception for bad bytes as for a failed read, so this one reads the whole
+ * file first, and judges only bytes in memory.
+ *
+ * @param last the index of its last entry, as its name has it; {@link #OPEN} while it may still grow
+ */
+record SegmentFile(Path path, long first, long last) {
+    private static final long OPEN = Long.MAX_VALUE;
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
+    private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+
+    /** A file's bytes, and the entries that lie before any damage. */
+    record Contents(ByteBuffer bytes, int soundLength, List<LogEntryProto> entries) {
+        Position end() {
+            return entries.isEmpty()
+                    ? Position.NONE
+                    : new Position(
+                            entries.getLast().getTerm(), entries.getLast().getIndex());
+        }
+
+        /** Tells whether anything but padding follows the sound entries. */
+        boolean hasRest() {
+            for (int at = soundLength; at < bytes.limit(); at++) {
+                if (bytes.get(at) != 0) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    static Optional<SegmentFile> named(Path path) {
+        Matcher name = NAME.matcher(path.getFileName().toString());
+        if (!name.matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                name.group(1) != null
+                        ? new SegmentFile(path, Long.parseLong(name.group(1)), OPEN)
+                        : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+    }
+
+    boolean isOpen() {
+        return last == OPEN;
+    }
+
+    Path closedAt(long index) {
+        return path.resolveSibling("log_" + first + "-" + index);
+    }
+
+    /** Throws only if the file cannot be read. One that is gone has no entries. */
+    Contents read() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        copyTo(bytes);
+        return parse(bytes.toByteArray());
+    }
+
+    /** Like {@link #read}, but takes a read that fails for the end of the file. */
+    Contents salvage() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            copyTo(bytes);
+        } catch (ReadFailure _) {
+            // What came before it is kept.
+        }
+        return parse(bytes.toByteArray());
+    }
+
+    private void copyTo(OutputStream output) throws IOException {
+        try {
+            ReadFailure.reading(path, input -> ByteStreams.copy(input, output));
+        } catch (NoSuchFileException _) {
+            // The gap shows it, if it is missed.
+        }
+    }
+
+    private Contents parse(byte[] bytes) {
+        List<LogEntryProto> entries = new ArrayList<>();
+        int soundLength = 0;
+        if (Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
+            soundLength = HEADER.length;
+            ByteBuffer rest = ByteBuffer.wrap(bytes).position(soundLength);
+            for (long index = first; index <= last; index++) {
+                Optional<LogEntryProto> entry = nextEntry(rest);
+                if (entry.isEmpty() || entry.get().getIndex() != index) {
+                    break;
+                }
+                entries.add(entry.get());
+                soundLength = rest.position();
+            }
+        }
+        return new Contents(ByteBuffer.wrap(bytes), soundLength, entries);
+    }
+
+    /** Moves past the next entry, if that is sound. */
+    private static Optional<LogEntryProto> nextEntry(ByteBuffer rest) {
+        try {
+            CodedInputStream input = CodedInputStream.newInstance(rest);
+            byte[] entry = input.readByteArray();
+            byte[] frame = new byte[input.getTotalBytesRead()];
+            rest.get(frame);
+            boolean sound =
+                    entry.length > 0 && rest.remaining() >= Integer.BYTES && rest.getInt() == Checksum.of(frame);
+            return sound ? Optional.of(LogEntryProto.parseFrom(entry)) : Optional.empty();
+        } catch (IOException malformed) {
+            return Optional.empty();
+        }
+    }
+}

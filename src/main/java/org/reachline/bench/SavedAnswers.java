@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,8 +42,11 @@ public final class SavedAnswers {
         if (save && Files.notExists(file)) {
             return answers;
         }
-        for (String line : Files.readAllLines(file)) {
-            JsonNode saved = ComparedAnswer.JSON.readTree(line);
+        List<JsonNode> all = ComparedAnswer.JSON
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(Files.readAllBytes(file))
+                .readAll();
+        for (JsonNode saved : all) {
             checkArgument(saved.path("version").asInt(VERSION) == VERSION, "%s is not of version %s", file, VERSION);
             if (saved.hasNonNull("states")) {
                 answers.byModel.putIfAbsent(
@@ -96,6 +101,12 @@ public final class SavedAnswers {
                 .put("model", model)
                 .put("source", source);
         line.setAll(result);
-        Files.writeString(file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        String start = Files.notExists(file) || endsALine(file) ? "" : "\n";
+        Files.writeString(file, start + line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    private static boolean endsALine(Path file) throws IOException {
+        long size = Files.size(file);
+        return size == 0 || MoreFiles.asByteSource(file).slice(size - 1, 1).read()[0] == '\n';
     }
 }

@@ -37,6 +37,7 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        reporting.begin();
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
         Sources old = revisions.old();

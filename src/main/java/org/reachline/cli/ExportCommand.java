@@ -82,7 +82,6 @@ final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "export needs the whole graph, so it cannot --fail-fast");
-        checkArgument(!output.equals(markings), "the graph and the markings need a file each");
         GraphExport.Format chosen = format != null ? format : formatByExtension();
         if (model != null && job == null) {
             try (Checks checks = venue.open(options)) {
@@ -100,6 +99,7 @@ final class ExportCommand implements Callable<Integer> {
         PrintWriter err = spec.commandLine().getErr();
         try (ExportFile file = new ExportFile(output);
                 ExportFile table = markings == null ? null : new ExportFile(markings)) {
+            checkArgument(table == null || !file.isSameAs(table), "the graph and the markings need a file each");
             Result result;
             try (ProgressLine _ = ProgressLine.of(err, List.of(ticket))) {
                 result = ticket.result().join();

@@ -39,6 +39,7 @@ final class ResultCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        reporting.begin();
         try (ClusterClient client = connection.open();
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs = selection.resolve(ids, client);

@@ -3,6 +3,7 @@ package org.reachline.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -21,6 +22,10 @@ public record Credentials(String secret, String certificate, String privateKey) 
 
     public Credentials {
         checkArgument(secret != null && !secret.isBlank(), "the cluster's secret is missing");
+        // An HTTP client would refuse any other in a header, and quote the secret in its message.
+        checkArgument(
+                CharMatcher.inRange(' ', '~').matchesAllOf(secret),
+                "the cluster's secret holds a line break, or another character that is not printable ASCII");
         checkArgument(certificate != null && privateKey != null, "the cluster's certificate or its key is missing");
     }
 

@@ -64,7 +64,7 @@ final class ApiRoutes {
     }
 
     private static Handler taking(List<String> parameters, Route route) {
-        return context -> route.serve(context, new QueryParameters(context.queryParamMap(), parameters));
+        return context -> route.serve(context, new QueryParameters(context.queryString(), parameters));
     }
 
     private void submit(Context context, QueryParameters none) throws IOException {

@@ -7,6 +7,7 @@ import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
@@ -59,7 +60,7 @@ public final class ApiServer implements AutoCloseable {
             config.http.compressionStrategy = CompressionStrategy.NONE;
             config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
             config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
-            config.routes.before(new Gate(credentials));
+            config.routes.before(new Gate(credentials, InetAddress::isLoopbackAddress));
             new ApiRoutes(jobs).addTo(config.routes);
             addPage(config.routes);
         });

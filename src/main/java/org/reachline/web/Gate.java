@@ -1,5 +1,6 @@
 package org.reachline.web;
 
+import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
@@ -8,8 +9,11 @@ import io.javalin.http.Header;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
+import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
 import org.reachline.transport.Credentials;
 
 /**
@@ -21,22 +25,33 @@ import org.reachline.transport.Credentials;
 final class Gate implements Handler {
     static final String BEARER = "Bearer ";
 
+    private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
     private static final String PAGE_HEADER = "X-Reachline-Page";
 
     private final Credentials credentials;
+    private final Predicate<InetAddress> isLoopback;
 
-    Gate(Credentials credentials) {
+    Gate(Credentials credentials, Predicate<InetAddress> isLoopback) {
         this.credentials = credentials;
+        this.isLoopback = isLoopback;
     }
 
     @Override
-    public void handle(Context context) throws UnknownHostException {
+    public void handle(Context context) {
         context.header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
         context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
         context.header(Header.CACHE_CONTROL, "no-store");
-        if (!context.req().isSecure()
-                && !InetAddress.getByName(context.req().getRemoteAddr()).isLoopbackAddress()) {
+        // The request's own isSecure() follows the scheme that its first line claims.
+        EndPoint connection = ServletContextRequest.getServletContextRequest(context.req())
+                .getServletChannel()
+                .getEndPoint();
+        if (connection.getSslSessionData() == null
+                && !isLoopback.test(((InetSocketAddress) connection.getRemoteSocketAddress()).getAddress())) {
             throw new ForbiddenResponse("use HTTPS");
+        }
+        // Javalin routes by this header, so that what a proxy takes for a GET could cancel a job.
+        if (context.header(METHOD_OVERRIDE) != null) {
+            throw new BadRequestResponse(METHOD_OVERRIDE + " is not supported; use the method itself");
         }
         if (!credentials.accepts(presentedSecret(context))) {
             context.header(

@@ -8,13 +8,21 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.eclipse.jetty.util.MultiMap;
+import org.eclipse.jetty.util.UrlEncoded;
+import org.jspecify.annotations.Nullable;
 
 /** The parameters of a request's address. Each method throws {@link IllegalArgumentException} for a bad one. */
 final class QueryParameters {
     private final Map<String, List<String>> values;
 
     /** Refuses parameters that are unknown or repeated, since the request would not be what its sender meant. */
-    QueryParameters(Map<String, List<String>> values, List<String> known) {
+    QueryParameters(@Nullable String query, List<String> known) {
+        // Javalin would decode by the charset of the request's body, and drop all that it cannot decode.
+        MultiMap<String> values = new MultiMap<>();
+        if (query != null) {
+            UrlEncoded.decodeUtf8To(query, 0, query.length(), values);
+        }
         values.forEach((name, given) -> {
             checkArgument(
                     known.contains(name),

@@ -62,6 +62,50 @@ class LauncherTest {
         assertThat(Long.parseLong(flag.replaceAll("\\D", "")) >> 20).isBetween(mebibytes - 8, mebibytes + 8);
     }
 
+    @Test
+    void aQueryHasTheHeapOfACheck() throws Exception {
+        String script = "REACHLINE_JAVA_OPTIONS=-XX:+PrintFlagsFinal ./reachline query \"$0\" deadlock --memory 8m 2>&1"
+                + " | grep -w MaxHeapSize";
+        String flag = Run.launch(folder, "sh", "-c", script, pusher).out();
+
+        assertThat(Long.parseLong(flag.replaceAll("\\D", "")) >> 20).isBetween(353L, 369L);
+    }
+
+    @Test
+    void theCallersShellOptionsChangeNoExitCode() throws Exception {
+        String options = "SHELLOPTS=errexit:noglob:pipefail:noclobber";
+
+        launch(List.of("env", options, "./reachline"), "check", pusher).expect(1);
+        launch(List.of("env", options, "REACHLINE_JAVA_OPTIONS=-Xbad", "./reachline"), "check", pusher)
+                .expect(3);
+    }
+
+    @Test
+    void aZoneWestOfGreenwichIsTakenAsTheSystemTakesIt() throws Exception {
+        String log = "REACHLINE_JAVA_OPTIONS=-XshowSettings:locale";
+
+        assertThat(launch(List.of("env", "TZ=GMT+5", log, "./reachline"), "--version")
+                        .err())
+                .contains("GMT-05:00");
+    }
+
+    @Test
+    void anImportFindsAFileWhoseAccentsAreDecomposedUnlessAnotherHasThemComposed() throws Exception {
+        String script = """
+                mkdir accents; name=$(printf 'Fo\\314\\210rderer.tnces')
+                cp "$0" accents/$name; echo "import \\"$name\\"" >accents/main.tnces
+                ./reachline check accents/main.tnces >/dev/null; echo $?
+                cp "$0" accents/$(printf 'F\\303\\266rderer.tnces')
+                ./reachline check accents/main.tnces; echo $?
+                rm -r accents
+                """;
+
+        Run run = Run.launch(folder, "sh", "-c", script, pusher);
+
+        assertThat(run.out()).isEqualTo("1\n2\n");
+        assertThat(run.err()).contains("ambiguous");
+    }
+
     @ParameterizedTest
     @CsvSource({"TERM, 143", "KILL, 137"})
     void aSignalToTheLauncherEndsTheJvm(String signal, int exitCode) throws Exception {

@@ -11,6 +11,7 @@ import org.reachline.check.Against;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.local.LocalChecker;
+import org.reachline.cli.exit.Failures;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
@@ -47,7 +48,10 @@ final class LocalChecks implements Checks {
                                 oldResult.get(),
                                 (own, earlier) ->
                                         Against.appliesTo(own) ? Against.add(own, earlier, sources.get()) : own);
-        return new Ticket(result, job::progress, () -> ModelReader.read(sources.get()));
+        return new Ticket(
+                result.exceptionally(failure -> Failures.asResult(name, "", failure)),
+                job::progress,
+                () -> ModelReader.read(sources.get()));
     }
 
     @Override

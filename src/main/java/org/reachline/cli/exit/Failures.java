@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.util.concurrent.CompletionException;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.RefusedException;
@@ -16,6 +15,7 @@ import org.reachline.concurrent.Completions;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.report.Printable;
 import org.reachline.task.NoVerdictException;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -32,25 +32,7 @@ public final class Failures {
 
     public static int report(Throwable thrown, PrintWriter err) {
         Throwable failure = unwrap(thrown);
-        say(
-                err,
-                switch (failure) {
-                    case NoSuchFileException e -> e.getFile() + ": no such file or folder";
-                    case AccessDeniedException e -> e.getFile() + ": permission denied";
-                    case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
-                    case OutOfMemoryError e -> "out of memory: " + e.getMessage();
-                    case IllegalArgumentException _,
-                            ModelException _,
-                            UnknownJobException _,
-                            NoVerdictException _,
-                            RefusedException _,
-                            UnavailableException _,
-                            IOException _ -> String.valueOf(failure.getMessage());
-                    default -> {
-                        failure.printStackTrace(err);
-                        yield "internal error: " + failure;
-                    }
-                });
+        say(err, cause(failure, () -> failure.printStackTrace(err)));
         return switch (failure) {
             case IllegalArgumentException _,
                     ModelException _,
@@ -62,16 +44,39 @@ public final class Failures {
         };
     }
 
-    /** Returns the result of a model that could not be read or checked on a cluster. Any other failure is thrown. */
-    public static Result asResult(String model, String job, Throwable thrown) {
+    /** Returns the result of a model that could not be read, checked or reported, so that it holds up no other. */
+    public static Result.Unanswered asResult(String model, String job, Throwable thrown) {
         Throwable failure = unwrap(thrown);
         Status status = switch (failure) {
             case ModelException _ -> Status.INVALID;
             case RefusedException _ -> Status.REFUSED;
-            case UnavailableException _ -> Status.FAILED;
-            default -> throw new CompletionException(failure);
+            default -> Status.FAILED;
         };
-        return new Result.Unanswered(model, job, status, String.valueOf(failure.getMessage()));
+        return new Result.Unanswered(
+                model,
+                job,
+                status,
+                cause(failure, () -> LoggerFactory.getLogger(Failures.class).error("A check failed", failure)));
+    }
+
+    private static String cause(Throwable failure, Runnable ifBug) {
+        return switch (failure) {
+            case NoSuchFileException e -> e.getFile() + ": no such file or folder";
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+            case OutOfMemoryError e -> "out of memory: " + e.getMessage();
+            case IllegalArgumentException _,
+                    ModelException _,
+                    UnknownJobException _,
+                    NoVerdictException _,
+                    RefusedException _,
+                    UnavailableException _,
+                    IOException _ -> String.valueOf(failure.getMessage());
+            default -> {
+                ifBug.run();
+                yield "internal error: " + failure;
+            }
+        };
     }
 
     static void say(PrintWriter err, String message) {

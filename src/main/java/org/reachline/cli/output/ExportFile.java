@@ -22,6 +22,10 @@ public final class ExportFile implements AutoCloseable {
         return stream;
     }
 
+    public boolean isSameAs(ExportFile other) throws IOException {
+        return file.isSameAs(other.file);
+    }
+
     public void commit() throws IOException {
         if (stream instanceof GZIPOutputStream gzip) {
             gzip.finish();

@@ -38,8 +38,9 @@ public final class OutputFile implements AutoCloseable {
                     : Files.newOutputStream(file, StandardOpenOption.APPEND);
             return;
         }
-        target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-        Path folder = Files.createDirectories(requireNonNull(target.getParent()));
+        Path named = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path folder = Files.createDirectories(requireNonNull(named.getParent())).toRealPath();
+        target = folder.resolve(named.getFileName());
         partial = folder.resolve(".reachline-" + UUID.randomUUID() + DurableFiles.PARTIAL_SUFFIX);
         partial.toFile().deleteOnExit();
         stream = Files.newOutputStream(partial, StandardOpenOption.CREATE_NEW);
@@ -47,6 +48,15 @@ public final class OutputFile implements AutoCloseable {
 
     public OutputStream stream() {
         return stream;
+    }
+
+    boolean isSameAs(OutputFile other) throws IOException {
+        return target.equals(other.target) || isSame(target, other.target);
+    }
+
+    /** Whether a name is that of a file which a new one would replace, and not add to. */
+    static boolean isReplaced(Path file) throws IOException {
+        return Files.isRegularFile(file) && standardStream(file) == null && !isDescriptor(file);
     }
 
     public void commit() throws IOException {

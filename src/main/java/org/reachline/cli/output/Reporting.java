@@ -14,15 +14,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.exit.Failures;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.model.Model;
 import org.reachline.report.AgainstText;
 import org.reachline.report.JUnitReport;
 import org.reachline.report.Json;
 import org.reachline.report.TextReport;
+import org.reachline.report.Words;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -52,6 +57,18 @@ public final class Reporting {
         return newOnly;
     }
 
+    /** Replaces an earlier JUnit file by an error, which stays if the command ends in any way before its results. */
+    public void begin() throws IOException {
+        if (junit != null && OutputFile.isReplaced(junit)) {
+            try (OutputFile file = new OutputFile(junit)) {
+                Result none = new Result.Unanswered(
+                        "reachline", "", Status.FAILED, "the command has not reached its end; see its output");
+                file.stream().write(JUnitReport.toXml(List.of(JUnitReport.of(none, Reporting::noModel))));
+                file.commit();
+            }
+        }
+    }
+
     /**
      * Starts the work once the outputs are known to be writable, prints its results in order, and returns the exit
      * code.
@@ -75,7 +92,11 @@ public final class Reporting {
                 while (!reports.isEmpty()) {
                     Report report = reports.remove().join();
                     if (traceFolder != null) {
-                        traceFolder.write(report.result());
+                        try {
+                            traceFolder.write(report.result());
+                        } catch (IOException e) {
+                            exitCode = Math.max(exitCode, Failures.report(e, command.getErr()));
+                        }
                     }
                     report.suite().ifPresent(suites::add);
                     AgainstText.news(report.result()).ifPresent(news::add);
@@ -104,11 +125,30 @@ public final class Reporting {
 
     /** Each report is written when its result arrives, so that none is left to write behind the slowest model. */
     private Report write(Result result, Ticket ticket, boolean oneOfSeveral) {
-        Supplier<Model> model = Suppliers.memoize(ticket.model()::get);
+        try {
+            return write(result, Suppliers.memoize(ticket.model()::get), oneOfSeveral);
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+            List<String> findings =
+                    Findings.of(result).stream().map(Finding::name).toList();
+            String error = "the result, with %s, cannot be put into words: %s"
+                    .formatted(
+                            findings.isEmpty() ? "no finding" : Words.some(findings),
+                            Failures.asResult(result.model(), result.job(), failure)
+                                    .error());
+            Result failed = new Result.Unanswered(result.model(), result.job(), Status.FAILED, error);
+            return write(failed, Reporting::noModel, oneOfSeveral);
+        }
+    }
+
+    private Report write(Result result, Supplier<Model> model, boolean oneOfSeveral) {
         return new Report(
                 result,
                 json ? Json.write(result) : TextReport.of(result, model) + (oneOfSeveral ? "\n" : ""),
                 junit == null ? Optional.empty() : Optional.of(JUnitReport.of(result, model)));
+    }
+
+    private static Model noModel() {
+        throw new IllegalStateException("a result without counterexamples needs no model");
     }
 
     private static String summary(Multiset<Integer> exitCodes) {

@@ -1,7 +1,13 @@
 package org.reachline.cli.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -16,6 +22,9 @@ import org.reachline.report.Json;
 final class TraceFolder {
     /** Three parts of this many characters stay within the 255 bytes of a file name. */
     private static final int PART_CHARACTERS = 70;
+
+    private static final int DIGEST_CHARACTERS = 12;
+    private static final int END_BYTES = (PART_CHARACTERS - DIGEST_CHARACTERS - 2) / 2;
 
     private final Path folder;
     private final Set<String> used = new HashSet<>();
@@ -45,12 +54,23 @@ final class TraceFolder {
         }
     }
 
-    /** Keeps the end of a long text, which is where the paths of revisions differ. */
+    /** Of a long text it keeps both ends, where the paths of revisions differ, and a digest for the rest. */
     private static String part(String text) {
-        String safe = text.replaceAll("[^\\p{L}\\p{N}_]+", "-");
-        while (Utf8.encodedLength(safe) > PART_CHARACTERS || safe.startsWith("-")) {
-            safe = safe.substring(safe.offsetByCodePoints(0, 1));
+        String safe = CharMatcher.is('-').trimLeadingFrom(text.replaceAll("[^\\p{L}\\p{N}_]+", "-"));
+        if (Utf8.encodedLength(safe) <= PART_CHARACTERS) {
+            return safe.isEmpty() ? "model" : safe;
         }
-        return safe.isEmpty() ? "model" : safe;
+        String digest = Hashing.sha256().hashString(text, UTF_8).toString().substring(0, DIGEST_CHARACTERS);
+        return firstBytes(safe) + "-" + digest + "-" + reversed(firstBytes(reversed(safe)));
+    }
+
+    private static String firstBytes(String text) {
+        CharBuffer characters = CharBuffer.wrap(text);
+        var _ = UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(END_BYTES), true);
+        return characters.flip().toString();
+    }
+
+    private static String reversed(String text) {
+        return new StringBuilder(text).reverse().toString();
     }
 }

@@ -88,10 +88,10 @@ public final class ModelBuilder {
 
     private Namespace<Block> checkedConfigurations() {
         Hierarchy hierarchy = new Hierarchy(modules);
-        ArcChecker arcs = new ArcChecker(modules);
+        NumberChecker numbers = new NumberChecker(modules);
         Consumer<Block> check = block -> {
             new BlockChecker(modules, block).check();
-            arcs.check(block);
+            numbers.check(block);
         };
         hierarchy.partsFirst().forEach(check);
         return inheritance.resolve(configurations, configuration -> {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
@@ -11,8 +12,8 @@ import org.reachline.language.syntax.Member;
 import org.reachline.language.syntax.Name;
 import org.reachline.language.syntax.Operand;
 
-/** Checks weights and intervals with every argument that reaches them, also in modules that no configuration uses. */
-final class ArcChecker {
+/** Checks each number with every argument that reaches it, also in modules that no configuration uses. */
+final class NumberChecker {
 
     private final Namespace<Block> modules;
     private final Set<Use> checked = new HashSet<>();
@@ -20,7 +21,7 @@ final class ArcChecker {
 
     private record Use(Block block, List<Integer> arguments) {}
 
-    ArcChecker(Namespace<Block> modules) {
+    NumberChecker(Namespace<Block> modules) {
         this.modules = modules;
     }
 
@@ -38,6 +39,13 @@ final class ArcChecker {
         for (Member.Transition transition : block.transitions.values()) {
             transition.takes().forEach(arc -> check(arc, use, user));
             transition.puts().forEach(arc -> check(arc, use, user));
+            transition.tests().forEach(test -> checkRange(test.threshold(), use));
+        }
+        block.places.values().forEach(place -> checkRange(place.tokens(), use));
+        for (Member.Output output : block.outputs.values()) {
+            if (output instanceof Member.ConditionOutput condition) {
+                checkRange(condition.test().threshold(), use);
+            }
         }
         for (Member.Instance instance : block.instances.values()) {
             check(
@@ -59,6 +67,12 @@ final class ArcChecker {
                     "the interval [" + earliest + ", " + latest + "] ends before it starts",
                     block,
                     user);
+        }
+    }
+
+    private static void checkRange(@Nullable Operand number, Use use) {
+        if (number != null) {
+            var _ = use.block().value(number, use.arguments());
         }
     }
 

@@ -1,0 +1,128 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cli.checking.Ticket;
+import org.reachline.cli.output.Reporting;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.task.Progress;
+import org.reachline.testing.Models;
+import org.reachline.transport.Peer;
+import picocli.CommandLine;
+
+/** No model costs another its result, and no output is lost, stale or a place for the secret. */
+class OutputFilesTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "place p = N - 4",
+                "place p  transition t : p -> when p >= N - 4",
+                "place p  output condition full = p >= N - 4"
+            })
+    void aBadNumberInAnUnusedModuleMakesOnlyItsRevisionInvalid(String members) throws IOException {
+        String text = Models.PUSHER + "\nmodule Unused { " + members + " } constant N = ";
+        Path old = write("old.tnces", text + 5);
+        Path bad = write("bad.tnces", text + 3);
+        Path junit = folder.resolve("junit.xml");
+
+        local("check", bad).expect(2);
+        assertThat(local("check", "--json", "--junit", junit, "--against", old, bad, old)
+                        .results())
+                .extracting(Result::status)
+                .containsExactly(Status.INVALID, Status.COMPLETE);
+        assertThat(junit).content().contains("comes to -1");
+    }
+
+    @Test
+    void aResultThatCannotBeToldHoldsUpNoOther() throws IOException {
+        Result result = local("check", "--json", write("m.tnces", Models.PUSHER))
+                .results()
+                .getFirst();
+        Ticket broken = new Ticket(CompletableFuture.completedFuture(result), () -> Progress.NONE, () -> {
+            throw new IllegalArgumentException("the job has expired");
+        });
+        Ticket whole = new Ticket(broken.result(), broken.progress(), () -> Models.parse(Models.PUSHER));
+        Path junit = folder.resolve("junit.xml");
+        Reporting reporting = new Reporting();
+        PrintWriter ignored = new PrintWriter(new StringWriter());
+        CommandLine command = new CommandLine(reporting).setOut(ignored).setErr(ignored);
+        command.parseArgs("--junit=" + junit);
+
+        assertThat(reporting.report(command, () -> List.of(broken, whole))).isEqualTo(3);
+        assertThat(junit).content().contains("with deadlock in Slow", "the job has expired", "<failure");
+    }
+
+    @Test
+    void aCommandThatEndsEarlyLeavesNoEarlierJUnitFile() throws IOException {
+        Path junit = write("junit.xml", "<testsuites errors='0'/>");
+
+        local("check", "--junit", junit, "--against", folder.resolve("absent"), write("m.tnces", Models.PUSHER))
+                .expect(2);
+
+        assertThat(junit).content().contains("errors=\"1\"", "has not reached its end");
+    }
+
+    @Test
+    void longPathsThatDifferOnlyInTheMiddleKeepTheirTraces() throws IOException {
+        Path traces = folder.resolve("traces");
+        for (String revision : List.of("r41", "r42")) {
+            Path model = write("a".repeat(80) + "/" + revision + "/" + "b".repeat(80) + "/m.tnces", Models.PUSHER);
+            local("check", "--traces", traces, model).expect(1);
+        }
+
+        assertThat(traces.toFile().list()).hasSize(2);
+    }
+
+    @Test
+    void twoNamesOfOneFileCannotTakeBothAGraphAndItsMarkings() throws IOException {
+        Path link = Files.createSymbolicLink(folder.resolve("link"), folder);
+        Path model = write("m.tnces", Models.PUSHER);
+
+        assertThat(local("export", model, "-o", folder.resolve("g.aut"), "--markings", link.resolve("./g.aut"))
+                        .expect(2)
+                        .err())
+                .contains("need a file each");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\n", "\\r\\n", "\\u0000", "\\u20ac"})
+    void aSecretThatNoHeaderCanHoldIsRefusedUnseen(String ending) throws IOException {
+        ClusterFile cluster = ClusterFile.create(List.of(new Peer("a", "127.0.0.1", 1, "a")));
+        Path file = folder.resolve("cluster.json");
+        cluster.write(file);
+        String secret = cluster.credentials().secret();
+        Files.writeString(file, Files.readString(file).replace(secret, secret + ending));
+
+        assertThat(Run.of("status", "--cluster", file).expect(2).err())
+                .contains("not printable ASCII")
+                .doesNotContain(secret);
+    }
+
+    private Run local(Object... command) {
+        Object[] options = {"--cluster=", "--threads=2", "--data=" + folder.resolve("data")};
+        return Run.of(ObjectArrays.concat(command, options, Object.class));
+    }
+
+    private Path write(String name, String text) throws IOException {
+        Path file = folder.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.writeString(file, text);
+    }
+}

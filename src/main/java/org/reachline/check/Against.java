@@ -17,6 +17,7 @@ import org.reachline.language.Edits;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.Sources;
+import org.reachline.warning.Rewording;
 import org.reachline.warning.Warning;
 
 /**
@@ -65,9 +66,14 @@ public record Against(
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;
         }
-        return status == Status.COMPLETE && unchecked.isEmpty() && undecided.isEmpty()
+        return status == Status.COMPLETE && unchecked.isEmpty() && undecided.isEmpty() && !hasInvalidOld()
                 ? Verdict.NOTHING_NEW
                 : Verdict.UNSURE;
+    }
+
+    /** Whether the old model could not be read, so that nothing is known of what it checked. */
+    public boolean hasInvalidOld() {
+        return error != null && error.startsWith(Status.INVALID.word() + ":");
     }
 
     /** Results that an earlier release stored list a property by its name alone. */
@@ -88,16 +94,13 @@ public record Against(
         Set<Finding> now = Set.copyOf(Findings.of(result));
         Set<Finding> before = Set.copyOf(Findings.of(old));
         Set<Finding> gone = Sets.difference(before, now);
-        Set<Finding> fixed = Set.of();
-        List<String> weakened = List.of();
-        if (result instanceof Result.Complete complete) {
-            ParsedModel revised = ModelReader.parse(sources);
-            fixed = Set.copyOf(Sets.filter(gone, new Coverage(complete, old, revised)::rulesOut));
-            if (old instanceof Result.Complete earlier) {
-                ParsedModel oldModel = ModelReader.parse(requireNonNull(sources.against()));
-                weakened = Weakenings.between(oldModel, earlier.entered(), revised, complete.entered());
-            }
-        }
+        ParsedModel revised = ModelReader.parse(sources);
+        Set<Finding> fixed = result instanceof Result.Complete complete
+                ? Set.copyOf(Sets.filter(gone, new Coverage(complete, old, revised)::rulesOut))
+                : Set.of();
+        List<String> weakened = old.status() == Status.INVALID
+                ? List.of()
+                : Weakenings.between(ModelReader.parse(requireNonNull(sources.against())), old, revised, result);
         Edits edits = old.status() == Status.INVALID
                 ? new Edits(List.of(), List.of())
                 : Edits.between(requireNonNull(sources.against()), sources);
@@ -108,7 +111,7 @@ public record Against(
                 names(Sets.intersection(now, before)),
                 names(fixed),
                 names(Sets.difference(gone, fixed)),
-                newAmong(warnings(result), warnings(old)),
+                newAmong(warnings(result), warnings(old), new Rewording(revised)),
                 weakened,
                 result instanceof Result.Complete complete ? complete.undecidedNames() : List.of(),
                 doubtAbout(old, Sets.difference(now, before)));
@@ -133,18 +136,17 @@ public record Against(
         return result instanceof Result.Complete complete ? complete.warnings() : List.of();
     }
 
-    private static List<Warning> newAmong(List<Warning> warnings, List<Warning> old) {
+    private static List<Warning> newAmong(List<Warning> warnings, List<Warning> old, Rewording rewording) {
         SetMultimap<Warning.Kind, Warning.Subject> known = HashMultimap.create();
         old.forEach(warning -> known.putAll(warning.kind(), warning.subjects()));
         return warnings.stream()
-                .map(warning -> new Warning(
-                        warning.kind(),
-                        warning.location(),
-                        warning.message(),
-                        warning.subjects().stream()
-                                .filter(subject -> !known.containsEntry(warning.kind(), subject))
-                                .toList()))
-                .filter(warning -> !warning.subjects().isEmpty())
+                .flatMap(warning -> rewording
+                        .about(
+                                warning,
+                                warning.subjects().stream()
+                                        .filter(subject -> !known.containsEntry(warning.kind(), subject))
+                                        .toList())
+                        .stream())
                 .toList();
     }
 

@@ -1,8 +1,12 @@
 package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Claim;
 import org.reachline.model.Location;
+import org.reachline.model.Property;
 
 /**
  * A property or a denied kind of warning that a complete check has neither found to fail nor to hold. It is no pass.
@@ -15,6 +19,20 @@ public record Undecided(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String configuration,
         Location location,
         String message) {
+    /** The name under which the job of a query leaves the model's own properties open. The web page knows it too. */
+    public static final String OF_QUERY = "properties (the job is a query)";
+
+    /** Returns what keeps the job of a query from passing for a check of its model, or nothing for any other job. */
+    public static Stream<Undecided> ofQuery(List<Property> asked) {
+        return asked.stream()
+                .filter(property -> property.claim() instanceof Claim.Count)
+                .map(query -> new Undecided(
+                        OF_QUERY,
+                        null,
+                        query.location(),
+                        "a query takes the place of the model's own properties; check the model for a verdict"));
+    }
+
     /** Returns what it would be if it failed. */
     public Finding asFinding() {
         return new Finding(Counterexample.Kind.PROPERTY, name, null, configuration);

@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.language.ParsedModel;
@@ -37,21 +39,35 @@ final class Weakenings {
         this.revised = revised;
     }
 
-    /** Only the configurations that the old model enters count. */
-    static List<String> between(ParsedModel old, Set<String> oldEntered, ParsedModel revised, Set<String> entered) {
+    /** Only the configurations that the old model enters count. A model without a verdict may enter any. */
+    static List<String> between(ParsedModel old, Result oldResult, ParsedModel revised, Result result) {
         Weakenings weakenings = new Weakenings(old, revised);
         Map<String, Configuration> nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
+        Set<String> oldEntered = mayEnter(old, oldResult);
+        Set<String> entered = mayEnter(revised, result);
         for (Configuration before : old.model().configurations()) {
             if (oldEntered.contains(before.name())) {
                 if (entered.contains(before.name())) {
                     weakenings.compareInvariants(before, requireNonNull(nets.get(before.name())));
                     weakenings.compareRules(before.name());
                 } else {
-                    weakenings.found.put("nothing is checked any more", before.name());
+                    weakenings.found.put(
+                            oldResult instanceof Result.Complete
+                                    ? "nothing is checked any more"
+                                    : "nothing is checked, unlike perhaps before,",
+                            before.name());
                 }
             }
         }
         return weakenings.lines();
+    }
+
+    private static Set<String> mayEnter(ParsedModel parsed, Result result) {
+        return result instanceof Result.Complete complete
+                ? complete.entered()
+                : parsed.model().configurations().stream()
+                        .map(Configuration::name)
+                        .collect(Collectors.toSet());
     }
 
     /** An invariant stays if another says the same of places with the same names, or of renamed ones. */
@@ -64,10 +80,10 @@ final class Weakenings {
             formulas.add(invariant.formula());
             spelled.add(spell(invariant.formula(), after));
         }
-        boolean samePlaces = before.places().size() == after.places().size();
+        Supplier<Boolean> onlyRenamed = Suppliers.memoize(() -> PlaceRenaming.keepsPositions(before, after));
         for (Invariant invariant : before.invariants()) {
             if (!spelled.contains(spell(invariant.formula(), before))
-                    && !(samePlaces && formulas.contains(invariant.formula()))) {
+                    && !(formulas.contains(invariant.formula()) && onlyRenamed.get())) {
                 found.put(
                         "invariant " + invariant.name()
                                 + (names.contains(invariant.name()) ? " is changed" : " is gone"),

@@ -42,7 +42,8 @@ final class ResultCommand implements Callable<Integer> {
         reporting.begin();
         try (ClusterClient client = connection.open();
                 JobWatcher watcher = new JobWatcher(client)) {
-            List<String> jobs = selection.resolve(ids, client);
+            List<String> jobs =
+                    selection.resolveChecks(ids, client, spec.commandLine().getErr());
             return reporting.report(
                     spec.commandLine(),
                     () -> wait

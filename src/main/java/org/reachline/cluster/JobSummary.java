@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.task.Progress;
 
 /**
@@ -33,6 +34,11 @@ public record JobSummary(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     public JobSummary {
         undecided = Objects.requireNonNullElse(undecided, List.of());
+    }
+
+    /** Whether the job has answered a query, and so is no check of its model. */
+    public boolean answersQuery() {
+        return undecided.contains(Undecided.OF_QUERY);
     }
 
     /** What was found in one configuration. A planned end does not count as a {@code deadlock}. */

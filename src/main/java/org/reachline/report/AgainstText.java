@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
@@ -50,6 +49,9 @@ public final class AgainstText {
         if (!against.fresh().isEmpty()) {
             return "the old model has no verdict, so these may be old: " + Words.some(against.fresh());
         }
+        if (against.hasInvalidOld()) {
+            return "the old model is invalid, so nothing is compared";
+        }
         return switch (status) {
             case COMPLETE ->
                 against.undecided().isEmpty()
@@ -90,16 +92,13 @@ public final class AgainstText {
         return lines;
     }
 
-    /** Returns the word that goes before the verdict on some findings: are they new, or all known? */
-    static String age(@Nullable Against against, Stream<Finding> findings) {
+    /** Returns the word that goes before a finding: is it new, or known? */
+    static String age(@Nullable Against against, Finding finding) {
         if (against == null) {
             return "";
         }
         String ifNew = against.error() == null ? "NEW: " : "perhaps new: ";
-        return findings.map(against::isNew)
-                .reduce(Boolean::logicalOr)
-                .map(fresh -> fresh ? ifNew : "known: ")
-                .orElse("");
+        return against.isNew(finding) ? ifNew : "known: ";
     }
 
     /** Returns the counterexamples of the new findings. Without an old model every finding counts as new. */

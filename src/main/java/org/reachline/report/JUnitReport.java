@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
-import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -133,11 +132,7 @@ public final class JUnitReport {
         Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
         Mark mark = row.findings().isEmpty() ? unlessFailed : Mark.FAILURE;
         return new Case(
-                row.name(),
-                mark,
-                AgainstText.age(against, row.findings().stream().map(Finding::of))
-                        + VerdictText.of(row, List.of(), List.of()),
-                tell(row.findings(), playback));
+                row.name(), mark, VerdictText.of(row, List.of(), List.of(), against), tell(row.findings(), playback));
     }
 
     private static Case caseOf(PropertyResult property, @Nullable Against against, Supplier<Playback> playback) {

@@ -106,6 +106,9 @@ public final class StatusReport {
     }
 
     private static String verdict(JobSummary job) {
+        if (job.answersQuery()) {
+            return ", a query";
+        }
         if (job.against() != null) {
             return ", " + AgainstText.verdict(job.against(), job.status());
         }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
@@ -84,21 +83,11 @@ public final class TextReport {
         ListMultimap<String, String> undecided = ArrayListMultimap.create();
         result.undecided().forEach(open -> undecided.put(open.configuration(), open.name()));
         for (ConfigurationResult row : result.configurations()) {
-            List<Finding> failing = failures.get(row.name());
             table.add(
                     row.name(),
                     Words.number(row.states()),
                     row.edges() == null ? "-" : Words.number(row.edges()),
-                    AgainstText.age(
-                                    against,
-                                    Stream.concat(row.findings().stream().map(Finding::of), failing.stream()))
-                            + VerdictText.of(
-                                    row,
-                                    failing.stream()
-                                            .map(Finding::rule)
-                                            .distinct()
-                                            .toList(),
-                                    undecided.get(row.name())),
+                    VerdictText.of(row, failures.get(row.name()), undecided.get(row.name()), against),
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));

@@ -1,16 +1,22 @@
 package org.reachline.report;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Counterexample.Kind;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.language.text.Allowance;
 
 /** Puts what was found into a few words. */
 public final class VerdictText {
@@ -29,24 +35,34 @@ public final class VerdictText {
     static List<String> failures(PropertyResult property, @Nullable Against against) {
         return Words.someLines(property.failures()
                 .sorted(Comparator.comparing(failure -> against != null && !against.isNew(Finding.of(failure))))
-                .map(failure -> AgainstText.age(against, Stream.of(Finding.of(failure))) + failure.location() + ": "
+                .map(failure -> AgainstText.age(against, Finding.of(failure)) + failure.location() + ": "
                         + failure.name() + " fails: " + failure.message())
                 .distinct()
                 .toList());
     }
 
-    /** The properties that fail in the configuration, and those that are undecided there, are given by their names. */
-    static String of(ConfigurationResult configuration, List<String> failing, List<String> undecided) {
-        List<String> findings = new ArrayList<>();
+    /**
+     * Takes the failures of properties in the configuration, and the names of those that are undecided there. New
+     * findings come before known ones.
+     */
+    static String of(
+            ConfigurationResult configuration,
+            List<Finding> failing,
+            List<String> undecided,
+            @Nullable Against against) {
+        List<Finding> all = new ArrayList<>();
         if (isDeadlocked(configuration)) {
-            findings.add("DEADLOCK");
+            all.add(new Finding(Kind.DEADLOCK, Allowance.DEADLOCK.word(), null, configuration.name()));
         }
-        if (!configuration.violated().isEmpty()) {
-            findings.add("VIOLATES " + Words.some(configuration.violated()));
-        }
-        if (!failing.isEmpty()) {
-            findings.add("FAILS " + Words.some(failing));
-        }
+        configuration
+                .violated()
+                .forEach(name -> all.add(new Finding(Kind.INVARIANT, name, null, configuration.name())));
+        all.addAll(failing);
+        all.sort(Comparator.comparing(finding -> against != null && !against.isNew(finding)));
+        List<String> findings = new ArrayList<>();
+        Multimaps.index(all, finding -> AgainstText.age(against, finding))
+                .asMap()
+                .forEach((age, ofAge) -> findings.add(age + describe(ofAge)));
         if (!undecided.isEmpty()) {
             findings.add("UNDECIDED " + Words.some(undecided));
         }
@@ -56,6 +72,18 @@ public final class VerdictText {
             findings.add(configuration.deadlockAllowed() ? "ok, a planned end" : "ok");
         }
         return String.join(", ", findings);
+    }
+
+    private static String describe(Collection<Finding> findings) {
+        SetMultimap<Kind, String> rules = LinkedHashMultimap.create();
+        findings.forEach(finding -> rules.put(finding.kind(), finding.rule()));
+        return rules.keySet().stream()
+                .map(kind -> switch (kind) {
+                    case DEADLOCK -> "DEADLOCK";
+                    case INVARIANT -> "VIOLATES " + Words.some(rules.get(kind));
+                    case PROPERTY -> "FAILS " + Words.some(rules.get(kind));
+                })
+                .collect(Collectors.joining(", "));
     }
 
     static String of(Result.Complete result) {

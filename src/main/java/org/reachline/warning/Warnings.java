@@ -30,6 +30,8 @@ public final class Warnings {
     /** Limits the size of a result. Past it, revisions are told apart by their number of subjects. */
     private static final int MOST_FURTHER_SUBJECTS = 5_000;
 
+    private static final String CAPPED = " more warnings like this)";
+
     private final Model model;
     private final FindingRules rules;
     private final List<Share> shares;
@@ -68,12 +70,17 @@ public final class Warnings {
                 .toList();
     }
 
-    private static Stream<Warning> capped(List<Warning> ofOneKind) {
+    /** Whether it also stands for those of its kind that are too many to list. */
+    static boolean isCapped(Warning warning) {
+        return warning.message().endsWith(CAPPED);
+    }
+
+    static Stream<Warning> capped(List<Warning> ofOneKind) {
         if (ofOneKind.size() <= MOST_OF_A_KIND) {
             return ofOneKind.stream();
         }
         Warning last = ofOneKind.get(MOST_OF_A_KIND - 1);
-        String rest = " (and " + (ofOneKind.size() - MOST_OF_A_KIND) + " more warnings like this)";
+        String rest = " (and " + (ofOneKind.size() - MOST_OF_A_KIND) + CAPPED;
         List<Subject> subjects = ofOneKind.stream()
                 .skip(MOST_OF_A_KIND - 1)
                 .flatMap(warning -> warning.subjects().stream())
@@ -99,10 +106,14 @@ public final class Warnings {
     }
 
     private Warning unconnectedWarning(List<OpenInput> occurrences) {
-        OpenInput input = occurrences.getFirst();
-        List<String> names = occurrences.stream()
-                .map(each -> configuration(each.configuration()).name())
-                .toList();
+        return unconnectedWarning(
+                occurrences.getFirst(),
+                occurrences.stream()
+                        .map(each -> configuration(each.configuration()).name())
+                        .toList());
+    }
+
+    static Warning unconnectedWarning(OpenInput input, List<String> names) {
         return new Warning(
                 Kind.UNCONNECTED_INPUT,
                 input.location(),
@@ -118,12 +129,16 @@ public final class Warnings {
         return IntStream.range(0, shares.size())
                 .filter(index -> !isEntered(index) && judges(Kind.NEVER_ENTERED, index))
                 .mapToObj(this::configuration)
-                .map(each -> new Warning(
-                        Kind.NEVER_ENTERED,
-                        each.location(),
-                        "configuration " + each.name() + " is never entered",
-                        List.of(Subject.of(each.name()))))
+                .map(Warnings::neverEnteredWarning)
                 .toList();
+    }
+
+    static Warning neverEnteredWarning(Configuration net) {
+        return new Warning(
+                Kind.NEVER_ENTERED,
+                net.location(),
+                "configuration " + net.name() + " is never entered",
+                List.of(Subject.of(net.name())));
     }
 
     /** It is normal for a transition to rest in some configurations, so only one that rests in all is reported. */
@@ -154,7 +169,7 @@ public final class Warnings {
                 .toList();
     }
 
-    private static Warning neverFiredWarning(Location declaration, List<String> paths) {
+    static Warning neverFiredWarning(Location declaration, List<String> paths) {
         String others = paths.size() == 1 ? "" : ", nor does " + Phrases.list(paths.subList(1, paths.size()), "or");
         return new Warning(
                 Kind.NEVER_FIRES,
@@ -167,13 +182,17 @@ public final class Warnings {
         return enteredAndJudged(Kind.SWITCH_ONLY).stream()
                 .filter(index -> shares.get(index).switchOnly())
                 .map(this::configuration)
-                .map(each -> new Warning(
-                        Kind.SWITCH_ONLY,
-                        each.location(),
-                        "configuration " + each.name()
-                                + " has a state that only a switch can leave; switches are optional, so the line may stand there",
-                        List.of(Subject.of(each.name()))))
+                .map(Warnings::switchOnlyWarning)
                 .toList();
+    }
+
+    static Warning switchOnlyWarning(Configuration net) {
+        return new Warning(
+                Kind.SWITCH_ONLY,
+                net.location(),
+                "configuration " + net.name()
+                        + " has a state that only a switch can leave; switches are optional, so the line may stand there",
+                List.of(Subject.of(net.name())));
     }
 
     private List<Warning> timeLockUndecided(List<Integer> undecided) {

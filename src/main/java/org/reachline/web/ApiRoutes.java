@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
+import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.language.ModelReader;
@@ -81,7 +82,11 @@ final class ApiRoutes {
 
     private void result(Context context, QueryParameters parameters) throws IOException {
         Duration wait = Duration.ofSeconds(parameters.number("wait", 0, LONGEST_WAIT_SECONDS));
-        Replies.sendResult(context, jobs.encodedResult(job(context), wait).join());
+        EncodedResult result = jobs.encodedResult(job(context), wait).join();
+        if (EarlierCommands.mayHaveSent(context) && parameters.text("wait").isPresent()) {
+            EarlierCommands.requireUnderstood(result);
+        }
+        Replies.sendResult(context, result);
     }
 
     private void cancel(Context context, QueryParameters none) throws IOException {

@@ -30,7 +30,10 @@ final class BulkRoutes {
 
     void addTo(RoutesConfig routes) {
         routes.post(BulkMessages.JOBS, context -> reply(context, uploads.receive(context, this::submit)));
-        routes.post(BulkMessages.UPDATES, context -> reply(context, uploads.receive(context, this::watch)));
+        routes.post(BulkMessages.UPDATES, context -> {
+            JobUpdates updates = uploads.receive(context, this::watch);
+            reply(context, EarlierCommands.mayHaveSent(context) ? EarlierCommands.understood(updates) : updates);
+        });
         routes.get(
                 BulkMessages.SOURCES + "/{job}",
                 context -> reply(

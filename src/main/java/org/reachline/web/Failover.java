@@ -125,7 +125,9 @@ final class Failover implements AutoCloseable {
             Peer member, String path, byte @Nullable [] body, Duration wait, Duration timeout)
             throws IOException, TimeoutException {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
-                .header("Authorization", Gate.BEARER + cluster.credentials().secret());
+                .header("Authorization", Gate.BEARER + cluster.credentials().secret())
+                // Tells this release from the EarlierCommands.
+                .header("Accept", "*/*");
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }

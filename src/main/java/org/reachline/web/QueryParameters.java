@@ -1,6 +1,7 @@
 package org.reachline.web;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import java.time.OffsetDateTime;
@@ -21,7 +22,7 @@ final class QueryParameters {
         // Javalin would decode by the charset of the request's body, and drop all that it cannot decode.
         MultiMap<String> values = new MultiMap<>();
         if (query != null) {
-            UrlEncoded.decodeUtf8To(query, 0, query.length(), values);
+            UrlEncoded.decodeTo(query, values::add, UTF_8);
         }
         values.forEach((name, given) -> {
             checkArgument(

@@ -59,7 +59,7 @@ final class Replies {
             for (JobQuery rest = query; rest != null; ) {
                 JobPage page = jobs.jobs(rest).join();
                 for (JobSummary job : page.jobs()) {
-                    json.writeObject(job);
+                    json.writeObject(EarlierCommands.understood(job, context));
                 }
                 next = page.next();
                 rest = rest.rest(page).orElse(null);

@@ -31,5 +31,7 @@ async function request(path, options) {
 }
 
 function keepLargeCountsExact(_key, value, context) {
-  return value > Number.MAX_SAFE_INTEGER && /^\d+$/.test(context?.source) ? BigInt(context.source) : value;
+  return typeof value === "number" && value > Number.MAX_SAFE_INTEGER && /^\d+$/.test(context?.source)
+    ? BigInt(context.source)
+    : value;
 }

@@ -3,7 +3,7 @@ import { jobAddress, remember } from "./address.js";
 import { get, jobPath } from "./api.js";
 import { count, element } from "./dom.js";
 import { timeline } from "./timeline.js";
-import { age, findingName, isNew, judge, propertyFailures, ruleOf } from "./verdicts.js";
+import { age, findingName, isNew, judge, ofWholeModel, propertyFailures, undecidedName } from "./verdicts.js";
 
 // Shows what the address asks for, or says why not. Only an address that asks for nothing gets the first finding.
 export function counterexamples(job, result, asked) {
@@ -35,20 +35,31 @@ export function counterexamples(job, result, asked) {
 
   choice.selectedIndex = -1;
   if (asked.finding !== undefined) {
-    const finding = [...findings.keys()].find((name) => name === asked.finding || ruleOf(name) === asked.finding);
+    const finding = findings.has(asked.finding) ? asked.finding : firstOfRule(asked.finding, findings, result);
     if (finding) show(finding, asked.step);
     else say(`This revision has no finding called ${asked.finding}.`);
   } else if (asked.configuration !== undefined) {
     const row = result.configurations?.find(({ name }) => name === asked.configuration);
     const failures = propertyFailures(result).map((failure) => failure.finding);
-    const { finding, words } = row ? judge(row, failures, result.against) : {};
+    const { finding, words } = row ? judge(row, failures, result.against, result.undecided?.map(undecidedName)) : {};
     if (finding) show(finding);
-    else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. Nothing was found in it.`);
+    else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. ${besides(failures, result)}`);
     else say(`This revision has no verdict on a configuration called ${asked.configuration}.`);
   } else if (findings.size && (!result.against || result.against.new.length)) {
     show(options[0].value);
   }
   return element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
+}
+
+// A property's name alone, or "deadlock", stands for its first failure.
+function firstOfRule(rule, findings, result) {
+  const properties = new Map(propertyFailures(result).map(({ finding, name }) => [finding, name]));
+  return [...findings].find(([name, trace]) => (properties.get(name) ?? trace.property ?? trace.kind) === rule)?.[0];
+}
+
+function besides(failures, { configurations }) {
+  const whole = ofWholeModel(failures, configurations);
+  return whole.length ? `But the model as a whole fails ${whole.join(", ")}.` : "Nothing was found in it.";
 }
 
 // Returns each finding's counterexample by its name, the new ones first, and of those the ones with a path.

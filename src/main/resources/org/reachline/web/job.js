@@ -4,7 +4,7 @@ import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
 import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
 import { doubt } from "./standing.js";
-import { age, findingLinks, findingName, isNew, isPending, judge, propertyFailures } from "./verdicts.js";
+import { age, findingLinks, isNew, isPending, judge, propertyFailures, undecidedName } from "./verdicts.js";
 
 const MOST_LINKS = 12;
 
@@ -87,7 +87,7 @@ function comparison(job, result) {
     [against.error ? "Perhaps new" : "New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : nothing],
     ["Checks less", against.weakened?.length && list(against.weakened)],
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
-    ["Edited", list(against.edits.length ? against.edits : ["nothing that changes the meaning"])],
+    ["Edited", against.edits.length ? list(against.edits) : !against.error && "nothing that changes the meaning"],
     ["Fixed", against.fixed.join(", ")],
     ["Unchecked", against.unchecked?.join(", ")],
     ["Known", against.known.length ? `${number(against.known.length)} that the old model has too` : ""],
@@ -131,10 +131,6 @@ function properties(job, result) {
       ]),
   ];
   return table("properties", ["Property", "Verdict", ""], rows);
-}
-
-function undecidedName({ name, configuration }) {
-  return findingName({ property: name, configuration });
 }
 
 function undecided(job, result) {

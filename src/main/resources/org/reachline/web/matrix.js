@@ -2,7 +2,7 @@
 import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
 import { hasFindings, standing } from "./standing.js";
-import { findingLinks, isNew, isPending, judge, VERDICTS } from "./verdicts.js";
+import { findingLinks, isNew, isPending, judge, ofWholeModel, VERDICTS } from "./verdicts.js";
 
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
@@ -68,6 +68,10 @@ function status(job) {
   switch (standing(job)) {
     case "unanswered":
       return badge("violated", job.status);
+    case "query":
+      return badge("unentered", "query");
+    case "cancelled":
+      return badge("violated", "cancelled");
     case "undecided":
       return badge("violated", "undecided");
     case "new":
@@ -89,10 +93,12 @@ function others(job, names) {
   const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.findings, job.against, job.undecided).kind);
   const rest = job.verdicts.filter(({ name }) => !names.has(name)).sort((a, b) => rank(a) - rank(b));
   const fresh = job.findings.filter((finding) => isNew(finding, job.against));
+  const known = ofWholeModel(job.findings, job.verdicts).filter((finding) => !isNew(finding, job.against));
   return element(
     "span",
     { className: "others" },
     fresh.length ? findingLinks(job.job, fresh, MOST_LINKS) : "",
+    known.length ? ["known:", findingLinks(job.job, known, MOST_LINKS, "known")] : "",
     rest.length ? `${count(rest.length, "other configuration")}:` : "",
     rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict)),
     rest.length > MOST_OTHER_MARKS ? ` and ${number(rest.length - MOST_OTHER_MARKS)} more` : "",

@@ -17,6 +17,7 @@ export function nightView(root, filters) {
   const broken = troubleList("What broke", "news", "New findings");
   const unsure = troubleList("To look into", "doubts", "Why");
   const errors = troubleList("Without a verdict", "errors", "Error");
+  const open = troubleList("Undecided", "open", "What");
   const grid = element("div", { className: "scroll tall" });
   const pages = element("p", { className: "controls" });
   const owners = element("datalist", { id: "owners" });
@@ -33,6 +34,7 @@ export function nightView(root, filters) {
     summary,
     broken.node,
     errors.node,
+    open.node,
     unsure.node,
     element("h2", {}, "All verdicts"),
     legend(),
@@ -53,16 +55,15 @@ export function nightView(root, filters) {
       owners,
       [...knownOwners].sort().map((owner) => new Option(owner)),
     );
-    redraw(summary, progress(jobs, status));
+    redraw(summary, progress(jobs, status, Boolean(asked.after), next !== null));
     const having = (...standings) => jobs.filter((job) => standings.includes(standing(job)));
     broken.show(having("new"), (job) => findingLinks(job.job, job.against.new, MOST_LINKS));
-    errors.show(
-      having("unanswered", "undecided").filter((job) => job.status !== "cancelled"),
-      (job) => [
-        element("a", { href: jobAddress(job.job) }, lack(job)),
-        findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
-      ],
-    );
+    const lacking = (job) => [
+      element("a", { href: jobAddress(job.job) }, lack(job)),
+      findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
+    ];
+    errors.show(having("unanswered"), lacking);
+    open.show(having("undecided"), lacking);
     unsure.show([...having("unsure"), ...having("warned")], (job) =>
       element("a", { href: jobAddress(job.job) }, doubt(job) || remark(job.against)),
     );
@@ -82,15 +83,17 @@ function lack({ status, error = "", undecided }) {
 }
 
 // Every revision is in exactly one tile.
-function progress(jobs, { nodes, lost }) {
+function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
   const standings = jobs.map(standing);
   const total = (wanted) => standings.filter((one) => one === wanted).length;
   const trouble = (wanted, label, mood) => tile(number(total(wanted)), label, total(wanted) ? mood : "");
   const ifAny = (wanted, ...look) => (total(wanted) ? trouble(wanted, ...look) : "");
   const compared = jobs.some((job) => job.against);
+  const others = [hasNewer && "newer", hasOlder && "older"].filter(Boolean).join(" and ");
   const done = jobs.filter((job) => !isPending(job)).length;
   return [
-    element("h1", {}, `${number(done)} of ${number(jobs.length)} revisions done`),
+    element("h1", {}, `${number(done)} of ${number(jobs.length)} revisions done${others ? " on this page" : ""}`),
+    others ? element("p", { id: "coverage" }, `The counts and lists here leave out the ${others} jobs.`) : "",
     element("progress", { max: Math.max(1, jobs.length), value: done }),
     element(
       "div",
@@ -98,10 +101,12 @@ function progress(jobs, { nodes, lost }) {
       compared ? trouble("new", "with new findings", "deadlock") : trouble("uncompared", "with findings", "deadlock"),
       trouble("unanswered", "without a verdict", "violated"),
       ifAny("undecided", "undecided", "violated"),
+      ifAny("cancelled", "cancelled", "violated"),
       ifAny("unsure", "unsure", "violated"),
       ifAny("warned", "with new warnings or fewer checks", "violated"),
       compared ? ifAny("uncompared", "with findings, not compared", "known") : "",
       tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
+      ifAny("query", "from a query", ""),
       tile(number(total("running")), "running"),
       tile(number(total("queued")), "queued"),
       tile(

@@ -2,10 +2,14 @@
 import { count } from "./dom.js";
 import { findingsIn, isPending } from "./verdicts.js";
 
+// What the job of a query leaves undecided.
+const OF_QUERY = "properties (the job is a query)";
+
 // Every job has exactly one of these.
 export function standing(job) {
   const { status, against } = job;
-  if (isPending(job)) return status;
+  if (isPending(job) || status === "cancelled") return status;
+  if (job.undecided?.includes(OF_QUERY)) return "query";
   if (status !== "complete" && status !== "stopped") return "unanswered";
   if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
   if (job.undecided?.length && !against?.new.length) return "undecided";
@@ -20,7 +24,7 @@ export function hasFindings(job) {
 }
 
 export function needsAttention(job) {
-  return !isPending(job) && standing(job) !== "fine";
+  return !isPending(job) && !["fine", "query"].includes(standing(job));
 }
 
 // Says what is worth a look although it is no finding, if anything.
@@ -32,6 +36,7 @@ export function remark({ weakened = [], new_warnings = [] }) {
 // Says why a comparison cannot tell whether the revision broke anything, if it cannot.
 export function doubt({ status, against }) {
   if (against.new.length) return against.error ? "the old model has no verdict, so the findings may be old" : "";
+  if (against.error?.startsWith("invalid:")) return "the old model is invalid, so nothing is compared";
   if (status === "stopped") return "stopped at a known finding, so the rest is not checked";
   if (status !== "complete") return "the check did not finish";
   if (against.undecided?.length) return `undecided: ${against.undecided.join(", ")}`;

@@ -23,13 +23,18 @@ export function findingName({ kind, configuration, invariant, property, subject 
     .join(" ");
 }
 
+export function undecidedName({ name, configuration }) {
+  return findingName({ property: name, configuration });
+}
+
 // A property's name alone stands for all its failures, as it does in results that an earlier release stored.
-export function ruleOf(finding) {
+function ruleOf(finding) {
   return finding.split(" ")[0];
 }
 
 export function isNew(finding, against) {
-  return !against || against.new.includes(finding) || against.new.includes(ruleOf(finding));
+  if (!against || against.new.includes(finding)) return true;
+  return !against.known.includes(finding) && against.new.includes(ruleOf(finding));
 }
 
 // Returns the word that goes before a finding.
@@ -63,6 +68,12 @@ export function findingsIn({ name, deadlock, deadlock_allowed, violated }, failu
   ];
 }
 
+// Returns those of the properties' failures that belong to none of the configurations, and so to no mark.
+export function ofWholeModel(failures, configurations) {
+  const names = new Set(configurations.map(({ name }) => name));
+  return failures.filter((finding) => !names.has(/ in (\S+)$/.exec(finding)?.[1]));
+}
+
 // Returns how to show a configuration, and the finding that it leads to: a new one if there is one.
 export function judge(configuration, failures, against, undecided = []) {
   const all = findingsIn(configuration, failures);
@@ -74,15 +85,19 @@ export function judge(configuration, failures, against, undecided = []) {
   }
   const fresh = all.find(({ finding }) => isNew(finding, against));
   const { kind, finding } = fresh ?? all[0];
-  const words = age(finding, against) + [...new Set(all.map((one) => one.words))].join(", ");
+  const words = [true, false]
+    .map((wanted) => all.filter((one) => isNew(one.finding, against) === wanted))
+    .filter((ofAge) => ofAge.length)
+    .map((ofAge) => age(ofAge[0].finding, against) + [...new Set(ofAge.map((one) => one.words))].join(", "))
+    .join(", ");
   return { kind: fresh ? kind : "known", sign: VERDICTS[kind].sign, words, finding };
 }
 
-export function findingLinks(job, findings, most = Infinity) {
+export function findingLinks(job, findings, most = Infinity, mood = "deadlock") {
   const links = findings
     .slice(0, most)
     .map((finding) =>
-      element("a", { href: jobAddress(job, { finding }), className: "badge deadlock" }, element("bdi", {}, finding)),
+      element("a", { href: jobAddress(job, { finding }), className: `badge ${mood}` }, element("bdi", {}, finding)),
     );
   return element(
     "span",

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
+import org.reachline.check.Result;
 import org.reachline.report.Json;
 import org.reachline.warning.Warning;
 
@@ -221,6 +223,77 @@ final class ComparisonTest {
                 .isTrue();
         assertThat(against.isNew(new Finding(Counterexample.Kind.INVARIANT, "no_standstill", null, "B")))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "left.b, right.b, true, invariant safe is changed in A",
+        "left.b, right.stuck, true, invariant safe is changed in A",
+        "left.b, left.b, true,",
+        "left.b, left.stuck, false,"
+    })
+    void anInvariantThatWatchesAnotherPlaceIsChangedWhateverTheOrder(
+            String from, String to, boolean swapped, String remark) throws IOException {
+        String text = """
+                module Cell { place a = 1, %1$s  transition t : a[1, inf] -> a }
+                configuration A { instance %2$s : Cell  instance %3$s : Cell  invariant safe : not %4$s }
+                """;
+        String revised = text.formatted(
+                to.substring(to.indexOf('.') + 1), swapped ? "right" : "left", swapped ? "left" : "right", to);
+
+        assertThat(compare(text.formatted("b", "left", "right", from), revised).weakened())
+                .isEqualTo(Stream.ofNullable(remark).toList());
+    }
+
+    @Test
+    void lostChecksAreListedWithoutAVerdictOfEitherModel() throws IOException {
+        String old = ENDLESS.replace("m : M", "m : M  invariant some : m.p >= 0") + "property more : EF m.p";
+        String bounded = PARTS + "configuration A { instance m : Belt }";
+
+        assertThat(check(old, bounded).out()).contains("no new finding, but it CHECKS LESS");
+        for (String revised : List.of(bounded, ENDLESS)) {
+            assertThat(compare(old, revised).weakened())
+                    .containsExactly("property more is gone", "invariant some is gone in A");
+        }
+    }
+
+    @Test
+    void aKnownFindingStaysKnownBesideANewOne() throws IOException {
+        String old = PARTS + "configuration A { instance m : Jam }";
+        Path junit = folder.resolve("junit.xml");
+
+        assertThat(check(old, old.replace("m : Jam", "m : Jam  invariant safe : m.a"), "--junit=" + junit)
+                        .out())
+                .contains("NEW: VIOLATES safe, known: DEADLOCK");
+        assertThat(junit).content().contains("NEW: VIOLATES safe, known: DEADLOCK");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60})
+    void aNewWarningAndADeniedOneHaveTheMessageAndLineOfTheirOwnSubject(int known) throws IOException {
+        String idle = IntStream.range(0, known)
+                .mapToObj(index -> "transition idle" + index + " : never -> a ")
+                .collect(Collectors.joining());
+        String text = PARTS + """
+                module Cell { place a, never  input event e  %s }
+                module Late { place a, never  transition rest : never -> a }
+                configuration A { instance m : Belt  instance first : Cell %%s }
+                configuration B extends A { %%s }  switch go : A -> B  deny never_fires
+                """.formatted(idle);
+        String old = text.formatted("", "remove first");
+        String revised = text.formatted("instance late : Late  instance second : Cell", "");
+
+        assertThat(compare(old, revised).newWarnings())
+                .map(warning -> warning.location().line() + ": " + warning.message())
+                .contains(
+                        "6: input first.e is unconnected in B, so it never occurs",
+                        "4: transition second.idle0 never fires")
+                .noneMatch(line -> line.contains("first.idle"));
+        Result.Complete result =
+                (Result.Complete) check(old, revised, "--json").results().getFirst();
+        assertThat(result.propertyFailures())
+                .map(failure -> failure.location().line() + ": " + failure.message())
+                .contains("4: transition second.idle0 never fires", "5: transition late.rest never fires");
     }
 
     private Against compare(String old, String revised, String... options) throws IOException {

@@ -1,5 +1,6 @@
 package org.reachline.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -55,12 +56,19 @@ class WebPageTest {
             configuration Night { instance gate : Gate  instance drive : Drive  connect drive.go -> gate.go }
             switch again : Night -> Night keep all
             """;
+    private static final String LAMP = """
+            module Lamp { place lit = 1, off  transition flash : lit[2, inf] -> lit }
+            configuration Cell { instance lamp : Lamp }
+            """;
     private static final Set<String> STANDING_JOBS = Set.of("pusher", "revised", "many", "broken");
 
     private static Result standstill;
     private static Result stoppedAtStandstill;
     private static ApiServer server;
     private static ChromeDriver browser;
+
+    @TempDir
+    Path store;
 
     @BeforeAll
     static void start(@TempDir Path data) throws IOException {
@@ -132,11 +140,11 @@ class WebPageTest {
         JOBS.results.put("open", UndecidedResults.withOpenTimeLock(JOBS.results.get("open"), "Cell"));
 
         open("/");
-        assertThat(find(".errors").getText()).contains("undecided: no_time_lock in Cell");
+        assertThat(find(".open").getText()).contains("undecided: no_time_lock in Cell");
         assertThat(find(".tiles").getText()).contains("1\nundecided");
 
         find(".matrix .mark.undecided[href*=open]").click();
-        assertThat(find("table.open").getText()).contains("no_time_lock in Cell", "memory is short");
+        assertThat(find("table.properties.open").getText()).contains("no_time_lock in Cell", "memory is short");
         assertThat(find(".configurations").getText()).contains("undecided");
     }
 
@@ -333,6 +341,135 @@ class WebPageTest {
                         "killed",
                         "lost 1970",
                         "1.2+abc");
+    }
+
+    @Test
+    void aRevisionThatDropsItsChecksIsNotOkThoughTheOldModelHasNoVerdict() {
+        addCompared(
+                "module M { place p  transition t : -> p } configuration Cell { instance m : M  invariant some : m.p >= 0 }",
+                LAMP);
+
+        open("/#/?attention=1");
+
+        assertThat(find(".doubts").getText()).contains("invariant some is gone in Cell");
+    }
+
+    @Test
+    void aNewWarningNamesItsOwnSubject() {
+        String old = LAMP.replace("-> lit }", "-> lit  transition relight : off -> lit }");
+        addCompared(old, old.replace("lamp : Lamp", "lamp : Lamp  instance spare : Lamp"));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#against").getText())
+                .contains("spare.relight never fires")
+                .doesNotContain("lamp.relight");
+    }
+
+    @Test
+    void aKnownFindingStaysKnownBesideANewOne() {
+        String old = LAMP.replace("inf] -> lit", "inf] -> off");
+        addCompared(old, old.replace("lamp : Lamp", "lamp : Lamp  invariant safe : lamp.lit"));
+
+        open("/");
+        WebElement mark = find(".matrix .mark[href*='jobs/job']");
+        assertThat(mark.getDomProperty("title")).contains("new: violates safe, known: deadlock");
+        mark.click();
+        assertThat(find(".configurations").getText()).contains("new: violates safe, known: deadlock");
+    }
+
+    @Test
+    void aKnownFailureOfTheModelsOwnPropertyIsShown() {
+        String text = LAMP + "property dark : EF lamp.off";
+        addCompared(text, text);
+
+        open("/#/?model=job.tnces");
+        assertThat(find(".matrix").getText()).contains("known:", "dark");
+        find(".matrix .mark").click();
+        assertThat(find("#remark").getText()).contains("fails dark").doesNotContain("Nothing was found");
+    }
+
+    @Test
+    void nothingIsClaimedAboutAnOldModelThatIsInvalid() {
+        addCompared("module {", LAMP);
+
+        open("/#/jobs/job");
+
+        assertThat(find("#against").getText())
+                .contains("the old model is invalid")
+                .doesNotContain("Edited");
+    }
+
+    @Test
+    void aPlaceMayHaveTheNameOfAMethodOfAllObjects() {
+        addJob(Models.sources(
+                "module M { place a = 1, toString  transition t : a -> toString } configuration C { instance m : M }"));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#caption, #remark").getText()).startsWith("Step 1 of 1");
+    }
+
+    @Test
+    void aFindingIsNotTakenForAnotherThatStartsWithItsName() {
+        String formula = """
+                <property><id>%s</id><formula><all-paths><globally><integer-le><tokens-count><place>q</place></tokens-count>
+                <integer-constant>0</integer-constant></integer-le></globally></all-paths></formula></property>
+                """;
+        String net = """
+                <pnml><net id='n'><place id='p' initialMarking='1'/><place id='q'/><transition id='t'/>
+                <arc source='p' target='t'/><arc source='t' target='q'/></net></pnml>
+                """;
+        String formulas =
+                "<property-set>" + formula.formatted("safety two") + formula.formatted("safety") + "</property-set>";
+        addJob(Models.sources(net).withFormulas(new Sources("f.xml", Map.of("f.xml", formulas.getBytes(UTF_8)))));
+
+        open("/#/jobs/job?finding=safety");
+
+        assertThat(find("#finding").getDomProperty("value")).isEqualTo("safety");
+    }
+
+    @Test
+    void theNightsCountsAgreeAndSayWhatTheyCover() {
+        JOBS.results.put("c", Result.Unanswered.cancelled("c.tnces", "c"));
+        open("/");
+        assertThat(find(".tiles").getText()).contains("1\nwithout a verdict", "1\ncancelled");
+        assertThat(find("main").getText()).contains("Without a verdict: 1 revision");
+
+        for (int index = 0; index < 1_010; index++) {
+            JOBS.results.put("a" + index, new Result.Pending("q.tnces", "a" + index, Status.QUEUED, Progress.NONE));
+        }
+        open("/");
+        assertThat(find("h1").getText()).isEqualTo("0 of 1,000 revisions done on this page");
+        assertThat(find("#coverage").getText()).contains("leave out the older jobs");
+    }
+
+    @Test
+    void aQueryIsNotCountedAsOk() {
+        addJob(Models.sources(LAMP + "property dark : EF lamp.off").withQuery("lamp.lit"));
+
+        open("/#/?model=job.tnces");
+
+        assertThat(find(".tiles").getText()).contains("0\nok", "1\nfrom a query");
+    }
+
+    private void addCompared(String old, String revised) {
+        Sources sources = Models.sources(revised).withAgainst(Models.sources(old));
+        addJob(sources);
+        JOBS.results.put("job", Against.add(JOBS.results.get("job"), resultOf(sources.against()), sources));
+    }
+
+    private void addJob(Sources sources) {
+        JOBS.submissions.put("job", new Submission("job", "ada", "job.tnces", sources, CheckOptions.DEFAULT));
+        JOBS.results.put("job", resultOf(sources));
+    }
+
+    private Result resultOf(Sources sources) {
+        try (LocalChecker checker = new LocalChecker(store, 1, 1 << 28)) {
+            return checker.check("job.tnces", () -> ModelReader.parse(sources), CheckOptions.DEFAULT)
+                    .result()
+                    .join();
+        }
     }
 
     private static void add(LocalChecker checker, String job, String name, String text) {

@@ -19,6 +19,7 @@ import org.reachline.model.Location;
 import org.reachline.model.Switch;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
+import org.reachline.warning.Rewording;
 import org.reachline.warning.Warning;
 
 /**
@@ -111,20 +112,23 @@ record PropertyVerdicts(
                         + cause.formatted(change.name(), source));
     }
 
-    private static List<PropertyResult> denied(Allowance kind, List<Warning> warnings) {
+    private List<PropertyResult> denied(Allowance kind, List<Warning> warnings) {
+        Rewording rewording = new Rewording(parsed);
         return warnings.stream()
                 .filter(warning -> warning.kind().allowance() == kind)
                 .flatMap(warning -> warning.subjects().stream()
-                        .map(subject -> new PropertyResult(
-                                kind.word(),
-                                false,
-                                null,
-                                null,
-                                subject.configuration(),
-                                subject.name(),
-                                warning.location(),
-                                warning.message(),
-                                List.of())))
+                        .map(subject ->
+                                rewording.about(warning, List.of(subject)).getFirst()))
+                .map(warning -> new PropertyResult(
+                        kind.word(),
+                        false,
+                        null,
+                        null,
+                        warning.subjects().getFirst().configuration(),
+                        warning.subjects().getFirst().name(),
+                        warning.location(),
+                        warning.message(),
+                        List.of()))
                 .toList();
     }
 

@@ -15,6 +15,7 @@ import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
+import org.reachline.check.Undecided;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.task.Goal;
@@ -90,8 +91,9 @@ final class Verdicts {
                                         .judge(warnings, doubts).stream(),
                                 OwnProperties.of(parsed, own).stream())
                         .toList(),
-                doubts.stream()
-                        .flatMap(doubt -> doubt.unlessRuled(parsed).stream())
+                Stream.concat(
+                                Undecided.ofQuery(parsed.properties()),
+                                doubts.stream().flatMap(doubt -> doubt.unlessRuled(parsed).stream()))
                         .toList(),
                 warnings,
                 label.timed(work),

@@ -2,6 +2,7 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
+import org.reachline.report.Words;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Option;
 
@@ -51,14 +53,38 @@ public final class JobSelection {
 
     /** Returns the jobs that are named, or else all that are selected, oldest first. At least one must be. */
     public List<String> resolve(List<String> named, ClusterClient client) {
+        return selects(named) ? ids(selected(client)) : named;
+    }
+
+    /** Like {@link #resolve}, but a selection leaves out the jobs that have answered a query, and says so. */
+    public List<String> resolveChecks(List<String> named, ClusterClient client, PrintWriter err) {
+        if (!selects(named)) {
+            return named;
+        }
+        List<JobSummary> selected = selected(client);
+        List<String> queries =
+                ids(selected.stream().filter(JobSummary::answersQuery).toList());
+        checkArgument(queries.size() < selected.size(), "no job matches, but for queries: %s", Words.some(queries));
+        if (!queries.isEmpty()) {
+            err.println("reachline: left out " + Words.count(queries.size(), "query job") + ": " + Words.some(queries));
+        }
+        return ids(selected.stream().filter(job -> !job.answersQuery()).toList());
+    }
+
+    private boolean selects(List<String> named) {
         boolean selects = !query(0).equals(JobQuery.newest(0));
         checkArgument(
                 selects == named.isEmpty(), "give either job ids, or some of --owner, --status, --since and --until");
-        if (!selects) {
-            return named;
-        }
+        return selects;
+    }
+
+    private List<JobSummary> selected(ClusterClient client) {
         List<JobSummary> selected = client.jobs(query(Integer.MAX_VALUE));
         checkArgument(!selected.isEmpty(), "no job matches");
-        return selected.reversed().stream().map(JobSummary::job).toList();
+        return selected.reversed();
+    }
+
+    private static List<String> ids(List<JobSummary> jobs) {
+        return jobs.stream().map(JobSummary::job).toList();
     }
 }

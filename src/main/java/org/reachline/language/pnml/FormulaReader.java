@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.reachline.language.diagnostic.Limit;
@@ -52,8 +53,9 @@ public final class FormulaReader {
         while (xml.nextChild()) {
             Element element = xml.read();
             Name id = name(only(element, "id"));
+            Element formula = only(only(element, "formula"));
             Property first = properties.putIfAbsent(
-                    id.text(), PropertyResolver.ownProperty(id, claim(only(only(element, "formula"))), ""));
+                    id.text(), PropertyResolver.ownProperty(id, claim(formula), spelling(formula)));
             if (first != null) {
                 throw id.repeats(new Name(first.name(), first.location()));
             }
@@ -192,5 +194,12 @@ public final class FormulaReader {
     private static ModelException unsupported(Element element) {
         return element.error("<" + element.name()
                 + "> is not supported here; formulas may be about reachability, CTL or upper bounds, but not LTL");
+    }
+
+    private static String spelling(Element formula) {
+        return formula.children().stream()
+                .map(FormulaReader::spelling)
+                .collect(Collectors.joining(
+                        ", ", formula.name() + "(" + formula.text().strip(), ")"));
     }
 }

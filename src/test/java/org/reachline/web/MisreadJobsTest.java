@@ -1,0 +1,135 @@
+package org.reachline.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Status;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.cli.Main;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
+import org.reachline.report.Json;
+import org.reachline.store.Cbor;
+import org.reachline.task.CheckOptions;
+import org.reachline.testing.Models;
+import org.reachline.testing.UndecidedResults;
+import org.reachline.transport.Credentials;
+import org.reachline.transport.Peer;
+
+/** Neither a query nor a command of an earlier release makes a job look better than it is. */
+class MisreadJobsTest {
+    private static final Credentials CREDENTIALS = Credentials.generate();
+    private static final String LAMP = """
+            module Lamp { place lit = 1  transition flash : lit[2, inf] -> lit }
+            configuration Cell { instance lamp : Lamp }
+            """;
+    private static final Sources BROKEN = Models.sources(LAMP + "property dark : EF not lamp.lit");
+
+    private final FakeJobs jobs = new FakeJobs();
+    private final StringWriter output = new StringWriter();
+    private ApiServer server;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = new ApiServer(jobs, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+        new ClusterFile(1, List.of(new Peer("a", "127.0.0.1", server.port() - 1, "a")), CREDENTIALS)
+                .write(folder.resolve("cluster.json"));
+        add("clean", Models.sources(LAMP));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void aQueryIsNoCheckOfItsModel() {
+        add("asked", BROKEN.withQuery("lamp.lit"));
+        Path junit = folder.resolve("junit.xml");
+
+        assertThat(run("status")).isZero();
+        assertThat(output.toString()).containsPattern("asked.*complete, a query");
+        assertThat(run("result", "--owner=ada", "--junit=" + junit)).isZero();
+        assertThat(output.toString()).contains("left out 1 query job: asked");
+        assertThat(junit).content().contains("clean").doesNotContain("asked");
+        assertThat(run("result", "asked", "--junit=" + junit)).isEqualTo(3);
+        assertThat(junit).content().contains("errors=\"1\"", "the job is a query");
+    }
+
+    @Test
+    void anEarlierCommandGetsNoResultThatItWouldCallOk() throws Exception {
+        add("broken", BROKEN);
+        jobs.results.put("open", UndecidedResults.withOpenTimeLock(jobs.results.get("clean"), "Cell"));
+
+        assertThat(send(request("/api/v1/jobs/clean?wait=0")).statusCode()).isEqualTo(200);
+        for (String job : List.of("broken", "open")) {
+            assertThat(send(request("/api/v1/jobs/" + job + "?wait=0")).statusCode())
+                    .isEqualTo(406);
+            assertThat(send(request("/api/v1/jobs/" + job + "?wait=0").header("Accept", "application/json"))
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+        byte[] watch = Cbor.write(new BulkMessages.Watch(List.of("broken", "open"), 0, false));
+        JobUpdates updates = Cbor.read(
+                send(request(BulkMessages.UPDATES).POST(HttpRequest.BodyPublishers.ofByteArray(watch)))
+                        .body(),
+                JobUpdates.class);
+        assertThat(ClusterClient.decode(updates.ended().get("broken")).status()).isEqualTo(Status.COMPLETE);
+        assertThat(ClusterClient.decode(updates.ended().get("open")).status()).isEqualTo(Status.REFUSED);
+        assertThat(Json.read(send(request("/api/v1/jobs?limit=20")).body(), JobPage.class)
+                        .jobs())
+                .filteredOn(job -> job.verdicts().stream()
+                        .allMatch(verdict -> verdict.violated().isEmpty()))
+                .map(JobSummary::job)
+                .containsExactly("clean");
+        assertThat(run("result", "--json", "broken")).isEqualTo(1);
+    }
+
+    private void add(String job, Sources sources) {
+        try (LocalChecker checker = new LocalChecker(folder.resolve("data"), 1, 1 << 28)) {
+            jobs.results.put(
+                    job,
+                    checker.check(job, () -> ModelReader.parse(sources), CheckOptions.DEFAULT)
+                            .result()
+                            .join());
+        }
+    }
+
+    private int run(String... arguments) {
+        PrintWriter writer = new PrintWriter(output, true);
+        return Main.run(writer, writer, ObjectArrays.concat(arguments, "--cluster=" + folder.resolve("cluster.json")));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+                .header("Authorization", "Bearer " + CREDENTIALS.secret());
+    }
+
+    private static HttpResponse<byte[]> send(HttpRequest.Builder request) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        }
+    }
+}

@@ -23,10 +23,13 @@ final class ClaimFormat {
         AND,
         EXISTS_NEXT,
         EXISTS_UNTIL,
-        ALL_UNTIL
+        ALL_UNTIL,
+        FREE
     }
 
     private static final List<Kind> KINDS = List.of(Kind.values());
+
+    private static final List<Claim.Fault> FAULTS = List.of(Claim.Fault.values());
 
     private ClaimFormat() {}
 
@@ -38,6 +41,10 @@ final class ClaimFormat {
                 out.write(leads.limit());
             }
             case Claim.Count count -> write(Kind.COUNT, List.of(count.formula()), order, out);
+            case Claim.Free free -> {
+                write(Kind.FREE, List.of(free.among(), free.ends()), order, out);
+                out.write(FAULTS.indexOf(free.fault()));
+            }
             case Claim.Bound bound ->
                 writeEach(
                         Kind.BOUND,
@@ -58,6 +65,7 @@ final class ClaimFormat {
             case HOLDS -> new Claim.Holds(operands.getFirst());
             case LEADS_TO -> new Claim.LeadsTo(operands.getFirst(), operands.getLast(), in.readLong());
             case COUNT -> new Claim.Count(operands.getFirst());
+            case FREE -> new Claim.Free(FAULTS.get(in.readInt()), operands.getFirst(), operands.getLast());
             default -> throw new IllegalArgumentException("a claim of the kind " + kind);
         };
     }

@@ -31,7 +31,7 @@ public final class Failures {
         return hasReason(failure, NoVerdictException.Reason.CANCELLED);
     }
 
-    private static boolean hasReason(Throwable failure, NoVerdictException.Reason reason) {
+    public static boolean hasReason(Throwable failure, NoVerdictException.Reason reason) {
         return cause(failure) instanceof NoVerdictException noVerdict && noVerdict.reason() == reason;
     }
 

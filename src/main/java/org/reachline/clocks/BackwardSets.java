@@ -32,6 +32,11 @@ public final class BackwardSets {
         elapse.forget(cacheBits);
     }
 
+    /** Whether it has met a time that was too long to hold, so that the longest time may stand for a longer one. */
+    public boolean hasCutTimes() {
+        return store.hasCutTimes;
+    }
+
     /** Only the first set may be timed, and its members keep their times. */
     public int intersection(int set, int other) {
         return intersections.select(set, other, true);

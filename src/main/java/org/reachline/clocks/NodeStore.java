@@ -9,7 +9,6 @@ import static org.reachline.clocks.Sets.entry;
 
 import java.util.Arrays;
 import org.reachline.task.MemoryAccount;
-import org.reachline.task.NoVerdictException;
 
 /**
  * The immutable nodes of many sets, in pages. One thread uses it at a time.
@@ -36,6 +35,10 @@ final class NodeStore {
 
     final Region old;
     final Region young;
+
+    /** Whether {@link #upTo} has been given a time that it cannot hold. */
+    boolean hasCutTimes;
+
     private final MemoryAccount memory;
     private final long[][] pages = new long[LEAF >>> PAGE_BITS][];
     private final long[] operands = new long[SECOND_OPERAND + HEADER_WORDS + 2];
@@ -126,13 +129,10 @@ final class NodeStore {
         return make(stack, base);
     }
 
-    /** Returns the set of the times from 0 up to one. */
+    /** Returns the set of the times from 0 up to one. A time that is too long counts as the longest, and that is noted. */
     int upTo(EntryStack stack, long time) {
-        if (time >= Sets.INFINITY) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.STATE_LIMIT, "a time is longer than " + (Sets.INFINITY - 1) + " units");
-        }
-        return above(stack, 0, time, UNIT);
+        hasCutTimes |= time >= Sets.INFINITY;
+        return above(stack, 0, Math.min(time, Sets.INFINITY - 1), UNIT);
     }
 
     /** Pops the entries from {@code base} on, and returns the set that has them. */

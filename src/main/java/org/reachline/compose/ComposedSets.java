@@ -64,6 +64,9 @@ final class ComposedSets implements ReachableSets {
                     case SetOperation.ProgressPredecessors(int targets) -> progressingInto(get(targets));
                     case SetOperation.TimeLocked(int among) ->
                         new TaskSet(task, mode -> timeLocked(mode, get(among).in(mode)));
+                    case SetOperation.Frozen(int among) ->
+                        new TaskSet(task, mode -> frozen(mode, get(among).in(mode)));
+                    case SetOperation.EndlessSteps(int within) -> preimages.endlessSteps(get(within));
                     case SetOperation.SomePath(int through, int goal) -> preimages.somePath(get(through), get(goal));
                     case SetOperation.EveryPath(int through, int goal) -> preimages.everyPath(get(through), get(goal));
                 });
@@ -155,6 +158,11 @@ final class ComposedSets implements ReachableSets {
         int settled = task.settled(mode, preimages.moments.in(mode));
         return forest.difference(
                 settled, task.images.sources(settled, mode.dynamics().dueStep(), preimages.moments.in(mode)));
+    }
+
+    private int frozen(Mode mode, int among) {
+        int waiting = preimages.unitBefore(mode, among, preimages.moments.in(mode));
+        return forest.difference(among, forest.union(waiting, resting(mode)));
     }
 
     private int timeLocked(Mode mode, int among) {

@@ -114,6 +114,19 @@ final class Preimages {
         return found;
     }
 
+    /** Returns the largest part of a set of states in which each has a step, with no wait, to one of that part. */
+    TaskSet endlessSteps(TaskSet within) {
+        TaskSet left = new TaskSet(task, within::in);
+        for (Mode mode : task.modes) {
+            for (boolean shrank = true; shrank; forest.tidy()) {
+                int stepping = steppingInto(mode, left.in(mode), left);
+                shrank = stepping != left.in(mode);
+                left.root(mode).set(stepping);
+            }
+        }
+        return left;
+    }
+
     /** Adds to some moments those among others from which actions lead to them with no wait, all into {@code through}. */
     void closeUnderActions(TaskSet leading, TaskSet among, TaskSet through) {
         for (boolean grew = true; grew; ) {

@@ -12,17 +12,10 @@ public final class SearchBudget {
     /** What an edge costs beside its net's size. */
     private static final int EDGE_WORK = 64;
 
-    private final Runnable interruption;
     private long workLeft;
 
     public SearchBudget(long work) {
-        this(work, () -> {});
-    }
-
-    /** {@code interruption} runs whenever work is spent, and throws if the search is no longer wanted. */
-    public SearchBudget(long work, Runnable interruption) {
         workLeft = work;
-        this.interruption = interruption;
     }
 
     public long workLeft() {
@@ -37,7 +30,7 @@ public final class SearchBudget {
     /** Throws {@link NoVerdictException} once the work is spent. */
     public void spend(long work) {
         Interruption.poll();
-        interruption.run();
+
         workLeft -= work;
         if (workLeft < 0) {
             throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the search is over");

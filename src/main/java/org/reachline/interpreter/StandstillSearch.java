@@ -47,12 +47,11 @@ public final class StandstillSearch {
         this(model, new Interpreter(model));
     }
 
-    /** Returns the failure of a check that cannot settle the question. */
+    /** Returns the failure of a search that cannot settle the question. */
     public static NoVerdictException undecided() {
         return new NoVerdictException(
-                NoVerdictException.Reason.OVER_BUDGET,
-                "too many states have only switches and anytime steps to judge no_standstill;"
-                        + " write 'allow no_standstill' to check the rest");
+                NoVerdictException.Reason.TOO_MANY_PATHS,
+                "too many states have only switches and anytime steps to judge no_standstill");
     }
 
     /** Whether a state is no deadlock, and yet the line never moves by itself again. */

@@ -6,7 +6,6 @@ import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
-import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.task.FiringBudget;
 import org.reachline.task.Task;
@@ -15,7 +14,7 @@ import org.reachline.task.Witness;
 
 /** Answers a task's claims from the sets of its reachable states, whichever method holds those. */
 public final class ClaimJudge {
-    private final Model model;
+    private final Task task;
     private final ReachableSets sets;
     private final Interpreter interpreter;
     private final State initial;
@@ -25,9 +24,9 @@ public final class ClaimJudge {
 
     private ClaimJudge(Task task, ReachableSets sets) {
         this.sets = sets;
-        model = task.model();
-        interpreter = new Interpreter(model);
-        initial = State.declared(model, task.entries().getFirst());
+        this.task = task;
+        interpreter = new Interpreter(task.model());
+        initial = State.declared(task.model(), task.entries().getFirst());
     }
 
     /** Returns a verdict for each claim, in order. It blocks while the sets do. */
@@ -42,7 +41,8 @@ public final class ClaimJudge {
             TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, movesLeft, firings);
             Verdict verdict = switch (claim) {
                 case Claim.Holds holds -> new CtlCheck(algebra, sets, trace).judge(holds.formula());
-                case Claim.LeadsTo leads -> new ResponseCheck(model, algebra, sets, trace).judge(leads);
+                case Claim.LeadsTo leads -> new ResponseCheck(task.model(), algebra, sets, trace).judge(leads);
+                case Claim.Free free -> new GoalSearch(task, sets).judge(free, algebra, trace);
                 case Claim.Count count -> count(algebra.satisfying(count.formula()), trace);
                 case Claim.Bound bound -> new Verdict(true, BigInteger.valueOf(bound(bound.sums(), algebra)), null);
             };

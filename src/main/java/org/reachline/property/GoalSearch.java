@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
@@ -65,11 +66,43 @@ public final class GoalSearch {
                 case EXIT ->
                     within(algebra, index, model.switches().get(goal.index()).guard());
                 case DEADLOCK -> algebra.difference(own, withEdge(algebra));
-                case STANDSTILL -> algebra.difference(algebra.intersection(own, withEdge(algebra)), moving(algebra));
+                case STANDSTILL -> standstills(algebra, own);
                 case TIME_LOCK -> algebra.of(new SetOperation.TimeLocked(own));
             };
             return pathInto(algebra, meeting, goal);
         }
+    }
+
+    /** Judges a claim from the start of a trace. The sets are made in the caller's algebra. */
+    Verdict judge(Claim.Free claim, SetAlgebra algebra, TraceBuilder trace) {
+        int among = algebra.satisfying(claim.among());
+        int faulty = switch (claim.fault()) {
+            case TIME_LOCK -> algebra.of(new SetOperation.TimeLocked(among));
+            case ZERO_TIME_CYCLE ->
+                algebra.of(new SetOperation.EndlessSteps(algebra.of(new SetOperation.Frozen(among))));
+            case STANDSTILL ->
+                algebra.intersection(among, unplannedStandstills(algebra, algebra.satisfying(claim.ends())));
+        };
+        if (sets.isEmpty(faulty)) {
+            return new Verdict(true, null, null);
+        }
+        return new Verdict(false, null, trace.build(() -> {
+            trace.goTo(ReachableSets.ALL, faulty);
+            if (claim.fault() == Claim.Fault.ZERO_TIME_CYCLE) {
+                trace.loop(() -> trace.fireInto(faulty));
+            }
+        }));
+    }
+
+    /** Here a path goes on for as long as it can, also from a state at rest. */
+    private int unplannedStandstills(SetAlgebra algebra, int ends) {
+        int standstills = standstills(algebra, ReachableSets.ALL);
+        int planned = algebra.difference(ends, withEdge(algebra));
+        return algebra.difference(standstills, algebra.of(new SetOperation.EveryPath(standstills, planned)));
+    }
+
+    private int standstills(SetAlgebra algebra, int among) {
+        return algebra.difference(algebra.intersection(among, withEdge(algebra)), moving(algebra));
     }
 
     private int withEdge(SetAlgebra algebra) {

@@ -108,6 +108,9 @@ public final class InterpretedSets implements ReachableSets {
                         TimeLockSearch locks = new TimeLockSearch(interpreter.model(), interpreter);
                         yield where(state -> has(among, state) && locks.isTimeLock(states.get(state)));
                     }
+                    case SetOperation.Frozen(int among) ->
+                        where(state -> has(among, state) && interpreter.longestWait(states.get(state)) == 0);
+                    case SetOperation.EndlessSteps(int within) -> endlessSteps(get(within));
                     case SetOperation.SomePath(int through, int goal) -> closure(through, goal, _ -> 1);
                     case SetOperation.EveryPath(int through, int goal) ->
                         closure(through, goal, state -> leaving.get(state).size());
@@ -192,6 +195,16 @@ public final class InterpretedSets implements ReachableSets {
             @Override
             public void close() {}
         };
+    }
+
+    private BitSet endlessSteps(BitSet within) {
+        BitSet left = within;
+        for (int before = -1; before != left.cardinality(); ) {
+            BitSet known = left;
+            before = known.cardinality();
+            left = sources(arc -> arc.move instanceof Move.Fire && known.get(arc.source) && known.get(arc.target));
+        }
+        return left;
     }
 
     /** A state joins once it has {@code needed} arcs into the set. */

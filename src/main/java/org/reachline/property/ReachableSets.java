@@ -21,6 +21,9 @@ public interface ReachableSets {
     /** The number of the set of all reachable states. It exists from the start and is never released. */
     int ALL = 0;
 
+    /** A method need not tell longer stays apart. */
+    long LONGEST_STAY = 0xFFFF_FFFEL;
+
     /** Makes a set under a number that was never used before. A set never changes. */
     void compute(int set, SetOperation operation);
 
@@ -60,7 +63,10 @@ public interface ReachableSets {
 
     /** The longest stays in one set. They are closed before that is released. */
     interface Stays extends AutoCloseable {
-        /** Returns the longest stay from any state of a subset, or 0 if that is empty. */
+        /** Stands for a stay that may be longer than {@link #LONGEST_STAY}. */
+        long TOO_LONG = Long.MAX_VALUE;
+
+        /** Returns the longest stay from any state of a subset, 0 if that is empty, or {@link #TOO_LONG}. */
         long longest(int subset);
 
         /** Makes a new set of the states whose stay is at least this long, which is positive. */

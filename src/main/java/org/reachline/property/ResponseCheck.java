@@ -1,18 +1,21 @@
 package org.reachline.property;
 
 import java.math.BigInteger;
+import java.util.OptionalInt;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.task.Verdict;
 
 /** Judges one {@code leads to}: first whether the response must come at all, and then how late it can. */
 final class ResponseCheck {
+    private final Model model;
     private final boolean hasSwitches;
     private final SetAlgebra algebra;
     private final ReachableSets sets;
     private final TraceBuilder trace;
 
     ResponseCheck(Model model, SetAlgebra algebra, ReachableSets sets, TraceBuilder trace) {
+        this.model = model;
         hasSwitches = !model.switches().isEmpty();
         this.algebra = algebra;
         this.sets = sets;
@@ -45,12 +48,20 @@ final class ResponseCheck {
     /**
      * Takes out the states that can avoid the response only by switching for ever in no time. Each that remains leads,
      * through others that do, to one of the ends, or to a step or a wait after which it is still among them.
+     *
+     * <p>Each round takes out the states one step further from the response. If that goes on for long, and the sets can,
+     * one search does the rest. It costs about a round for each switch of the longest row.
      */
     private int withoutIdleSwitching(int avoiding, int ends) {
+        OptionalInt row = sets instanceof ProgressSets ? IdleSwitches.longestRow(model) : OptionalInt.empty();
         SetAlgebra holder = algebra.scratch();
         try {
-            for (int left = avoiding; ; ) {
+            for (int left = avoiding, round = 0; ; round++) {
                 int known = left;
+                if (row.isPresent() && round > row.orElseThrow()) {
+                    return algebra.define(
+                            set -> ((ProgressSets) sets).computeProgressing(set, known, ends, row.orElseThrow()));
+                }
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();
                 try (previous) {
@@ -93,6 +104,9 @@ final class ResponseCheck {
         }
         try (ReachableSets.Stays stays = sets.stays(waiting)) {
             long time = stays.longest(starts);
+            if (time == ReachableSets.Stays.TOO_LONG) {
+                return Verdict.UNDECIDED;
+            }
             if (time <= limit) {
                 return new Verdict(true, BigInteger.valueOf(time), null);
             }

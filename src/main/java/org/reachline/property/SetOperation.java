@@ -40,12 +40,18 @@ public sealed interface SetOperation {
      */
     record TimeLocked(int among) implements SetOperation {}
 
+    /** The states of a set in which no time can pass, since something is due or an urgent switch is open. */
+    record Frozen(int among) implements SetOperation {}
+
+    /** The largest part of a {@link Frozen} set in which each state has a step to one of that part. */
+    record EndlessSteps(int within) implements SetOperation {}
+
     /** The least set that holds the goal, and each state of {@code through} with an edge into the set. */
     record SomePath(int through, int goal) implements SetOperation {}
 
     /**
-     * The least set that holds the goal, and each state of {@code through} whose edges all lead into the set. No state
-     * of {@code through} is at rest.
+     * The least set that holds the goal, and each state of {@code through} whose edges all lead into the set. Each state
+     * of {@code through} has an edge.
      */
     record EveryPath(int through, int goal) implements SetOperation {}
 }

@@ -97,6 +97,11 @@ final class TraceBuilder {
         takeOne(set, List.of(), _ -> true);
     }
 
+    /** Takes a step into a set, and no switch. */
+    void fireInto(int set) {
+        takeOne(set, List.of(), edge -> edge.move() instanceof Move.Fire);
+    }
+
     /** Takes a step into a set, or a switch after a wait. */
     void progressInto(int set) {
         takeOne(set, interpreter.lateSwitches(end), TraceBuilder::progresses);

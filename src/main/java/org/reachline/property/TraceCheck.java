@@ -78,6 +78,7 @@ public final class TraceCheck {
                 isUnanswered(leads) ? null : "it does not show that the response can be late or missing";
             case Claim.Count count ->
                 possible(count.formula(), true).get(last) ? null : "the formula is false in the last state";
+            case Claim.Free _ -> "the job confirms a built-in fault in other ways";
             case Claim.Bound _ -> "a bound has no trace";
         };
     }

@@ -18,9 +18,10 @@ public sealed interface SetOrder {
                 compute.operation() instanceof SetOperation.Predecessors
                         || compute.operation() instanceof SetOperation.ProgressPredecessors
                         || compute.operation() instanceof SetOperation.TimeLocked
+                        || compute.operation() instanceof SetOperation.EndlessSteps
                         || compute.operation() instanceof SetOperation.SomePath
                         || compute.operation() instanceof SetOperation.EveryPath;
-            case Link _, Stays _, Seek _ -> true;
+            case Link _, Stays _, Progressing _, Seek _ -> true;
             default -> false;
         };
     }
@@ -37,6 +38,9 @@ public sealed interface SetOrder {
 
     /** Makes a set of all states, each with the time of its longest stay {@code within} another. */
     record Stays(int set, int within) implements SetOrder {}
+
+    /** See {@link org.reachline.property.ProgressSets#computeProgressing}. */
+    record Progressing(int set, int within, int ends, int row) implements SetOrder {}
 
     /** Makes the set of the states whose stay is at least this long. */
     record Lasting(int set, int stays, long time) implements SetOrder {}
@@ -55,6 +59,9 @@ public sealed interface SetOrder {
 
     /** Asks for the longest stay from any state of a subset. */
     record Longest(int stays, int subset) implements SetOrder {}
+
+    /** Asks for 1 if a stay has been too long to hold, and was taken for the longest that can be held. */
+    record CutTimes() implements SetOrder {}
 
     /** Asks for a number for each state: whether it is in a set, or its stay if the set has times. Those of other owners get 0. */
     record LookUp(int set, List<State> states) implements SetOrder {}

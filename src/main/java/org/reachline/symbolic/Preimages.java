@@ -163,6 +163,13 @@ public final class Preimages {
         return states;
     }
 
+    /** Returns the states of a set, which is not empty, in which no time can pass, given that no urgent switch is open. */
+    public int dueAtOnce(int set, int shape) {
+        Timing timing = timingOf(set, shape);
+        int patient = timing.waits() ? reaching(set, notDue(timing), timing, Delay.NONE) : atRest(set, shape);
+        return backward.difference(set, patient);
+    }
+
     private int stopped(int set) {
         Layout layout = labelled.layoutOf(set);
         Interval[] clocks = new Interval[layout.stops.length];

@@ -31,6 +31,11 @@ public record CheckOptions(
         return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, keepGraph);
     }
 
+    /** For the tasks that follow a job's count, whose graphs no query reads. */
+    public CheckOptions forFollowUps() {
+        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis);
+    }
+
     /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
     public CheckOptions withoutFailFast() {
         return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);

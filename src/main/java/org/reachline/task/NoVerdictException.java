@@ -17,7 +17,9 @@ public final class NoVerdictException extends RuntimeException {
         OUT_OF_MEMORY,
         DISK_FULL,
         OVER_BUDGET,
-        CANCELLED
+        CANCELLED,
+        /** The search for standstills has too many switches and anytime steps to follow. The states may still be counted. */
+        TOO_MANY_PATHS
     }
 
     private final Reason reason;
@@ -38,7 +40,7 @@ public final class NoVerdictException extends RuntimeException {
         try {
             return Optional.of(search.get());
         } catch (NoVerdictException failure) {
-            if (failure.reason != Reason.OVER_BUDGET) {
+            if (failure.reason != Reason.OVER_BUDGET && failure.reason != Reason.TOO_MANY_PATHS) {
                 throw failure;
             }
             return Optional.empty();

@@ -34,6 +34,7 @@ public record Outcome(
     /** Whether no run with more memory or time could improve on it, so that it may be stored. */
     public boolean definitive() {
         return complete
+                && !verdicts.contains(Verdict.UNDECIDED)
                 && witnesses.stream().noneMatch(witness -> witness.path() == Witness.Path.NOT_FOUND)
                 && verdicts.stream()
                         .map(Verdict::trace)

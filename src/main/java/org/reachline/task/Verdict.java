@@ -14,6 +14,9 @@ import org.reachline.model.Move;
  */
 public record Verdict(
         boolean holds, @Nullable BigInteger value, @Nullable Trace trace) {
+    /** Stands for a claim that could not be judged. One that fails has a trace, even if that is left out. */
+    public static final Verdict UNDECIDED = new Verdict(false, null, null);
+
     /**
      * A path from the task's entry.
      *

@@ -6,6 +6,9 @@ import java.util.Optional;
 /** Looks in a sample of the reachable states for what the structure of a net leaves open. */
 @FunctionalInterface
 public interface CycleSample {
-    /** Returns the transitions of one cycle that takes no time in an entered configuration, if the sample has one. */
+    /**
+     * Returns the transitions of one cycle that takes no time in an entered configuration, if the sample has one. The
+     * list is empty if the cycle is known only to exist.
+     */
     Optional<List<Integer>> cycleIn(int configuration);
 }

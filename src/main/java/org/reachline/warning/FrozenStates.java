@@ -19,7 +19,6 @@ import org.reachline.language.text.DependencyOrder;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.model.Transition;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
 
@@ -34,6 +33,7 @@ public final class FrozenStates implements CycleSample {
     private static final long MOST_WORK = 20_000_000;
 
     private final Map<State, List<Edge>> steps = new LinkedHashMap<>();
+    private boolean exhaustive;
 
     /** The work is counted in places and transitions looked at, summed over edges. */
     public FrozenStates(Task task, long workLimit) {
@@ -52,24 +52,21 @@ public final class FrozenStates implements CycleSample {
         Deque<State> pending = new ArrayDeque<>();
         task.entries().forEach(entry -> pending.push(State.declared(model, entry)));
         long work = 0;
+        boolean allEdges = true;
         while (work < workLimit && !pending.isEmpty()) {
             State state = pending.pop();
             if (!visited.add(state)) {
                 continue;
             }
             List<Edge> edges = interpreter.firstEdges(state, MOST_EDGES_OF_A_STATE);
+            allEdges &= edges.size() < MOST_EDGES_OF_A_STATE;
             Collections.shuffle(edges, random);
             edges.stream().filter(edge -> !edge.leadsOutside()).forEach(edge -> pending.push(edge.target()));
             if (interpreter.longestWait(state) == 0) {
-                List<Transition> transitions =
-                        model.configurations().get(state.configuration()).transitions();
                 steps.put(
                         state,
                         edges.stream()
-                                .filter(edge -> edge.move() instanceof Move.Fire fire
-                                        && fire.transitions().stream()
-                                                .map(transitions::get)
-                                                .anyMatch(Transition::fallsDue))
+                                .filter(edge -> edge.move() instanceof Move.Fire)
                                 .toList());
             }
             work += (edges.size() + 1L)
@@ -79,6 +76,12 @@ public final class FrozenStates implements CycleSample {
                                     .transitions()
                                     .size());
         }
+        exhaustive = allEdges && pending.isEmpty();
+    }
+
+    /** Whether it holds them all. */
+    public boolean isExhaustive() {
+        return exhaustive;
     }
 
     @Override

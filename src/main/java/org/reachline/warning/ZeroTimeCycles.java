@@ -7,19 +7,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.reachline.model.Configuration;
+import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
 import org.reachline.task.Share;
 
 /** Warns of cycles along which time cannot pass, in configurations that have timers to freeze. */
-final class ZeroTimeCycles {
+public final class ZeroTimeCycles {
     private ZeroTimeCycles() {}
 
+    /** Whether only the states of an entered configuration can tell if it gets the warning. */
+    public static boolean dependOnStates(Model model, int index, Share share) {
+        Configuration configuration = model.configurations().get(index);
+        InstantTransitions instant = new InstantTransitions(configuration, model.rules(), share.neverFired());
+        return hasTimers(configuration)
+                && instant.mayCycle()
+                && instant.unconditionalCycle().isEmpty();
+    }
+
+    private static boolean hasTimers(Configuration configuration) {
+        return Arrays.stream(configuration.clockStops()).anyMatch(stop -> stop > 0);
+    }
+
     static List<Warning> find(Model model, List<Share> shares, List<Integer> entered, CycleSample sample) {
-        Map<List<Transition>, List<String>> cycles = new LinkedHashMap<>();
+        Map<List<Transition>, List<Configuration>> cycles = new LinkedHashMap<>();
         for (int index : entered) {
             Configuration configuration = model.configurations().get(index);
-            if (Arrays.stream(configuration.clockStops()).allMatch(stop -> stop == 0)) {
+            if (!hasTimers(configuration)) {
                 continue;
             }
             InstantTransitions instant = new InstantTransitions(
@@ -31,23 +45,33 @@ final class ZeroTimeCycles {
                             .map(configuration.transitions()::get)
                             .toList())
                     .ifPresent(cycle -> cycles.computeIfAbsent(cycle, _ -> new ArrayList<>())
-                            .add(configuration.name()));
+                            .add(configuration));
         }
         return cycles.entrySet().stream()
                 .map(entry -> warning(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
-    private static Warning warning(List<Transition> cycle, List<String> configurations) {
-        Transition first =
-                cycle.stream().filter(Transition::spontaneous).findFirst().orElseThrow();
+    private static Warning warning(List<Transition> cycle, List<Configuration> nets) {
+        List<String> configurations = nets.stream().map(Configuration::name).toList();
+        Location location = cycle.stream()
+                .filter(Transition::spontaneous)
+                .map(Transition::location)
+                .findFirst()
+                .orElse(nets.getFirst().location());
         return new Warning(
                 Warning.Kind.ZERO_TIME_CYCLE,
-                first.location(),
-                "the cycle of %s takes no time, and freezes every timer in %s while it runs"
+                location,
+                "%s takes no time, and freezes every timer in %s while it runs"
                         .formatted(
-                                Phrases.list(
-                                        cycle.stream().map(Transition::name).toList(), "and"),
+                                cycle.isEmpty()
+                                        ? "a cycle that is too long or too far to trace"
+                                        : "the cycle of "
+                                                + Phrases.list(
+                                                        cycle.stream()
+                                                                .map(Transition::name)
+                                                                .toList(),
+                                                        "and"),
                                 Phrases.list(configurations, "and")),
                 configurations.stream().map(Warning.Subject::of).toList());
     }

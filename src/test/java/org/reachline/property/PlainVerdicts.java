@@ -78,6 +78,7 @@ public final class PlainVerdicts {
             case Claim.Holds holds -> new Verdict(satisfying(holds.formula()).contains(initial), null, null);
             case Claim.Count count ->
                 new Verdict(true, BigInteger.valueOf(satisfying(count.formula()).size()), null);
+            case Claim.Free _ -> throw new IllegalArgumentException("WholeGraph is the yardstick for built-in faults");
             case Claim.Bound bound ->
                 new Verdict(
                         true,

@@ -74,6 +74,15 @@ public final class WholeGraph {
         return Set.copyOf(Sets.difference(edges.keySet(), free));
     }
 
+    /** Returns the states from which steps can go on for ever through states in which no time can pass. */
+    public Set<State> zeroTimeCycles() {
+        Interpreter interpreter = new Interpreter(model);
+        Set<State> ending = leastSet((state, set) -> interpreter.longestWait(state) > 0
+                || edges.get(state).stream()
+                        .allMatch(edge -> edge.move() instanceof Move.Reconfigure || set.contains(edge.target())));
+        return Set.copyOf(Sets.difference(edges.keySet(), ending));
+    }
+
     private boolean allClocksHaveStopped(State state) {
         long[] stops = configuration(state).clockStops();
         return IntStream.range(0, stops.length)

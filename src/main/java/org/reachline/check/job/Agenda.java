@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
@@ -40,6 +41,8 @@ final class Agenda {
 
     private final Model model;
     private final PartClaims claims;
+    private final boolean isQuery;
+    private final @Nullable String whyClaimsAreDropped;
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
@@ -52,8 +55,10 @@ final class Agenda {
 
     private final Map<Set<Integer>, String> failures = new LinkedHashMap<>();
 
-    /** The entries of which it cannot be told whether the line moves on from there, each with the error. */
-    private final Map<Integer, String> undecided = new LinkedHashMap<>();
+    /** The entries of which it cannot be told whether the line moves on from there. */
+    private final Set<Integer> undecided = new HashSet<>();
+    /** The tasks that seek no standstills, since they could not be answered while they did. */
+    private final Set<Set<Integer>> withoutStandstills = new HashSet<>();
 
     private final Set<Set<Integer>> narrowed = new HashSet<>();
     private final BitSet neverTaken = new BitSet();
@@ -74,6 +79,16 @@ final class Agenda {
     record Item(Set<Integer> entries, boolean needed) {}
 
     Agenda(BuiltInProperties properties, List<Claim> claims, TraceBudget traces) {
+        this(properties, claims, traces, null);
+    }
+
+    private Agenda(
+            BuiltInProperties properties,
+            List<Claim> claims,
+            TraceBudget traces,
+            @Nullable String whyClaimsAreDropped) {
+        this.whyClaimsAreDropped = whyClaimsAreDropped;
+        isQuery = claims.stream().anyMatch(Claim.Count.class::isInstance);
         this.traces = traces;
         this.properties = properties;
         model = properties.watchedModel();
@@ -91,7 +106,7 @@ final class Agenda {
                 model,
                 groups,
                 entries,
-                properties.seeksStandstill() ? this::isDeadEnd : null,
+                properties.seeksStandstill() && !withoutStandstills.contains(entries) ? this::isDeadEnd : null,
                 properties::seeksTimeLock,
                 claims);
     }
@@ -99,12 +114,54 @@ final class Agenda {
     /** If that cannot be told, either answer serves as long as the entry is never entered. */
     private boolean isDeadEnd(int entry) {
         try {
-            return !undecided.containsKey(entry) && !standstills.canMove(State.declared(model, entry));
-        } catch (NoVerdictException failure) {
-            undecided.put(
-                    entry, "configuration " + model.configurations().get(entry).name() + ": " + failure.getMessage());
+            return !undecided.contains(entry) && !standstills.canMove(State.declared(model, entry));
+        } catch (NoVerdictException _) {
+            undecided.add(entry);
             return false;
         }
+    }
+
+    /** Returns the entered configurations whose answers may have missed a standstill, given the {@link #cover}. */
+    Set<Integer> withUnknownStandstills(List<PartAnswer> cover) {
+        return cover.stream()
+                .filter(answer -> withoutStandstills.contains(answer.part().entries())
+                        || groups.exitsFrom(answer.part().configurations()).stream()
+                                .map(groups::target)
+                                .anyMatch(entry -> undecided.contains(entry)
+                                        && confirmations.entries().contains(entry)))
+                .flatMap(answer -> answer.shares().entrySet().stream())
+                .filter(share -> share.getValue().states().signum() > 0)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Asks for a part again, without its standstills. Returns false if it did not seek them. */
+    boolean dropStandstills(ModelPart part) {
+        return properties.seeksStandstill() && withoutStandstills.add(part.entries());
+    }
+
+    /** Returns an agenda that counts the model without judging its own properties, if this one judges any. */
+    Optional<Agenda> withoutClaims(String cause) {
+        return claims.needWholeGraph() && !isQuery
+                ? Optional.of(new Agenda(properties, List.of(), traces, cause))
+                : Optional.empty();
+    }
+
+    Optional<String> whyClaimsAreDropped() {
+        return Optional.ofNullable(whyClaimsAreDropped);
+    }
+
+    /** Whether the job only counts the states of a formula. */
+    boolean isQuery() {
+        return isQuery;
+    }
+
+    KeepGroups groups() {
+        return groups;
+    }
+
+    TraceBudget traces() {
+        return traces;
     }
 
     /** Replays and names some findings, whose entries are confirmed. */
@@ -143,9 +200,7 @@ final class Agenda {
      * answers of the tasks that lead there, so that their findings are reported with it.
      */
     Optional<String> error(boolean stuck) {
-        Stream<Map.Entry<Set<Integer>, String>> ofEntries =
-                undecided.entrySet().stream().map(entry -> Map.entry(Set.of(entry.getKey()), entry.getValue()));
-        return Stream.concat(failures.entrySet().stream(), ofEntries)
+        return failures.entrySet().stream()
                 .filter(failure -> stuck
                         ? confirmations.entries().containsAll(failure.getKey())
                         : confirmations.areSettled(failure.getKey()))

@@ -5,7 +5,7 @@ import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.check.KeepLoss;
 import org.reachline.language.ParsedModel;
@@ -29,7 +29,7 @@ final class BuiltInProperties {
     private final ImmutableListMultimap<Integer, KeepLoss> lossesBySource;
     private final PlannedEnds plannedEnds;
 
-    BuiltInProperties(ParsedModel parsed, Runnable interruption) {
+    BuiltInProperties(ParsedModel parsed) {
         model = parsed.model();
         rules = parsed.findingRules();
         List<KeepLoss> losses = KeepLoss.in(model).stream()
@@ -37,15 +37,12 @@ final class BuiltInProperties {
                         !allows(Allowance.KEEP_ALL_LOSES_NOTHING, loss.change().source()))
                 .toList();
         lossesBySource = Multimaps.index(losses, loss -> loss.change().source());
-        plannedEnds = new PlannedEnds(model, rules, interruption);
+        plannedEnds = new PlannedEnds(model, rules);
     }
 
     /** Returns the model that the engines are to check: the user's, with the further invariants. */
     Model watchedModel() {
-        List<Configuration> watched = IntStream.range(0, model.configurations().size())
-                .mapToObj(this::watched)
-                .toList();
-        return new Model(watched, model.switches(), model.rules(), model.initial());
+        return ModelPart.withInvariants(model, this::watched);
     }
 
     /** Returns the loss that a goal of the watched model stands for, if any. */
@@ -80,11 +77,12 @@ final class BuiltInProperties {
     /**
      * Returns the witnesses of all findings and planned ends, given all those of a complete check.
      *
-     * @throws NoVerdictException if a property cannot be decided
+     * @param unknown the configurations of which the engines have not told whether they have a standstill
      */
-    List<Witness> reported(List<Witness> all) {
-        return Stream.concat(shownBy(all), plannedEnds.hidden(all, this::isWatch).stream())
-                .toList();
+    PlannedEnds.Standstills reported(List<Witness> all, Set<Integer> unknown) {
+        PlannedEnds.Standstills hidden = plannedEnds.hidden(all, this::isWatch, unknown);
+        return new PlannedEnds.Standstills(
+                Stream.concat(shownBy(all), hidden.witnesses().stream()).toList(), hidden.undecided());
     }
 
     private Stream<Witness> shownBy(List<Witness> witnesses) {
@@ -94,7 +92,7 @@ final class BuiltInProperties {
                         : Stream.of(witness));
     }
 
-    private Configuration watched(int index) {
+    private List<Invariant> watched(int index) {
         Configuration own = model.configurations().get(index);
         List<Invariant> invariants = new ArrayList<>(own.invariants());
         for (KeepLoss loss : lossesBySource.get(index)) {
@@ -107,8 +105,7 @@ final class BuiltInProperties {
                     .ifPresent(watch ->
                             invariants.add(new Invariant(Allowance.NO_STANDSTILL.word(), watch, own.location())));
         }
-        return new Configuration(
-                own.name(), own.places(), own.transitions(), invariants, own.instances(), own.location());
+        return invariants;
     }
 
     private boolean isWatch(Goal goal) {

@@ -5,16 +5,24 @@ import org.reachline.check.Undecided;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.language.text.FindingRules;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 
 /**
  * A built-in property or a denied kind of warning that is neither known to fail nor to hold in one configuration.
- *
- * @param cause says why it is not decided
  */
-record Doubt(Allowance what, int configuration, String cause) {
-    /** Returns nothing if the model accepts the doubt, or makes it a finding. */
-    Optional<Undecided> unlessRuled(ParsedModel parsed) {
+record Doubt(Allowance what, int configuration) {
+    Claim.Fault fault() {
+        return switch (what) {
+            case NO_TIME_LOCK -> Claim.Fault.TIME_LOCK;
+            case NO_STANDSTILL -> Claim.Fault.STANDSTILL;
+            case ZERO_TIME_CYCLE -> Claim.Fault.ZERO_TIME_CYCLE;
+            default -> throw new IllegalStateException("the count decides " + what.word());
+        };
+    }
+
+    /** Returns nothing if the model accepts the doubt, or makes it a finding. The cause says why it remains. */
+    Optional<Undecided> unlessRuled(ParsedModel parsed, String cause) {
         Configuration net = parsed.model().configurations().get(configuration);
         FindingRules rules = parsed.findingRules();
         if (what == Allowance.NO_TIME_LOCK

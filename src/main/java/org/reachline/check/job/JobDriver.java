@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
@@ -61,13 +62,20 @@ final class JobDriver implements Job {
     private final Executor steps;
     private final AtomicInteger queuedSteps = new AtomicInteger();
     private final BuiltInProperties properties;
-    private final Agenda agenda;
+
     private final Set<TaskRun> confirmed = Sets.newIdentityHashSet();
 
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     /** By their entries. Only steps change these two. */
     private final Map<Set<Integer>, UnderWay> underWay = new ConcurrentHashMap<>();
+
+    private Agenda agenda;
+
+    /** Both are null until all states are counted. */
+    private @Nullable Conclusion conclusion;
+
+    private volatile @Nullable FollowUps followUps;
 
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
@@ -95,7 +103,7 @@ final class JobDriver implements Job {
         this.parsed = parsed;
         this.runner = runner;
         steps = MoreExecutors.newSequentialExecutor(executor);
-        properties = new BuiltInProperties(parsed, this::yieldToEnd);
+        properties = new BuiltInProperties(parsed);
         failFast = options.failFast();
         this.options = (properties.waivesGoals() ? options.withoutFailFast() : options).forTasks();
         agenda = new Agenda(properties, Lists.transform(parsed.properties(), Property::claim), traces);
@@ -128,8 +136,9 @@ final class JobDriver implements Job {
 
     @Override
     public Progress progress() {
-        return underWay.values().stream()
-                .map(task -> task.run().progress())
+        return Stream.concat(
+                        underWay.values().stream().map(task -> task.run().progress()),
+                        Stream.ofNullable(followUps).flatMap(FollowUps::progress))
                 .reduce(Progress.ofStates(work.exploredStates(), 0), Progress::plus);
     }
 
@@ -161,13 +170,6 @@ final class JobDriver implements Job {
         step(ending);
     }
 
-    /** Lets a cancellation or the time limit cut short the searches that a step does itself. */
-    private void yieldToEnd() {
-        if (endQueued && !givingUp) {
-            throw new CancellationException();
-        }
-    }
-
     /** Takes in an event. Only the last of those that queue up is followed by a new plan. */
     private void step(Runnable event) {
         queuedSteps.incrementAndGet();
@@ -195,6 +197,12 @@ final class JobDriver implements Job {
     }
 
     private void proceed() {
+        if (followUps != null) {
+            if (followUps.advance()) {
+                finish(complete());
+            }
+            return;
+        }
         List<Agenda.Item> items = agenda.plan();
         boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
         List<Witness> findings = failFast ? properties.findingsAmong(agenda.findings()) : List.of();
@@ -205,7 +213,7 @@ final class JobDriver implements Job {
         } else if (error.isPresent()) {
             giveUp(error.orElseThrow(), 0);
         } else if (cover.isPresent()) {
-            finish(complete(cover.orElseThrow()));
+            conclude(cover.orElseThrow());
         } else {
             pursue(items);
         }
@@ -217,6 +225,11 @@ final class JobDriver implements Job {
             return;
         }
         givingUp = true;
+        if (followUps != null) {
+            followUps.abandon(error);
+            finish(inGrace(this::complete));
+            return;
+        }
         Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
         List<CompletableFuture<Void>> traced = new ArrayList<>();
         for (UnderWay task : List.copyOf(underWay.values())) {
@@ -264,19 +277,30 @@ final class JobDriver implements Job {
         return Interruption.call(() -> overdue.getAsBoolean() && over.getAsBoolean(), work);
     }
 
-    private Result complete(List<PartAnswer> answers) {
-        List<Witness> reported;
-        try {
-            reported = properties.reported(
-                    answers.stream().flatMap(PartAnswer::findings).toList());
-        } catch (NoVerdictException undecided) {
-            return failed(Failures.describe(undecided));
+    private void conclude(List<PartAnswer> answers) {
+        List.copyOf(underWay.keySet()).forEach(this::drop);
+        conclusion = new Conclusion(parsed, properties, agenda, answers);
+        followUps = new FollowUps(conclusion.questions(), runner, options.forFollowUps(), this::step);
+        if (agenda.isQuery()) {
+            followUps.abandon("a query does not judge it");
         }
-        TimeLocks timeLocks = TimeLocks.in(parsed.model(), properties, answers, this::yieldToEnd);
-        reported =
-                Stream.concat(reported.stream(), timeLocks.witnesses().stream()).toList();
-        return new Verdicts(parsed, answers, agenda.counterexamples(reported), agenda.verdicts(answers))
-                .result(label, work, properties, timeLocks);
+        proceed();
+    }
+
+    private Result complete() {
+        return requireNonNull(conclusion)
+                .result(label, work.plus(requireNonNull(followUps).work()));
+    }
+
+    /** Returns whether a task has failed over a question without which its states may be counted, and leaves that out. */
+    private boolean asksLess(ModelPart part, Throwable failure) {
+        if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS)) {
+            return agenda.dropStandstills(part);
+        }
+        Optional<Agenda> plain =
+                Failures.isOutOfMemory(failure) ? agenda.withoutClaims(describe(part, failure)) : Optional.empty();
+        agenda = plain.orElse(agenda);
+        return plain.isPresent();
     }
 
     private void pursue(List<Agenda.Item> items) {
@@ -306,7 +330,7 @@ final class JobDriver implements Job {
                     if (failure == null) {
                         work = work.plus(answer.outcome().work());
                         agenda.answered(part, answer);
-                    } else {
+                    } else if (!asksLess(part, failure)) {
                         agenda.failed(part, describe(part, failure), Failures.witnesses(failure));
                     }
                 }));
@@ -328,6 +352,9 @@ final class JobDriver implements Job {
     }
 
     private void finish(Result last) {
+        if (followUps != null) {
+            followUps.abandon("the job has ended");
+        }
         List.copyOf(underWay.keySet()).forEach(this::drop);
         result.complete(cancelled ? label.cancelled() : last);
     }

@@ -2,13 +2,16 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.canonical.CanonicalTask;
@@ -16,7 +19,10 @@ import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
 import org.reachline.check.Source;
 import org.reachline.compose.ComponentUse;
+import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
+import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Switch;
@@ -67,6 +73,27 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 configurations.stream().anyMatch(seeksTimeLock::test),
                 claims.of(configurations));
         return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
+    }
+
+    /** Returns the part of one entry, which seeks nothing but its deadlocks, its invariants and some claims. */
+    static ModelPart asking(Model model, KeepGroups groups, int entry, List<Claim> claims) {
+        return cut(model, groups, Set.of(entry), null, _ -> false, new PartClaims(model, claims));
+    }
+
+    /** Returns the same model with other invariants in each configuration. */
+    static Model withInvariants(Model model, IntFunction<List<Invariant>> invariants) {
+        List<Configuration> nets = Streams.zip(
+                        model.configurations().stream(),
+                        IntStream.range(0, model.configurations().size()).boxed(),
+                        (net, index) -> new Configuration(
+                                net.name(),
+                                net.places(),
+                                net.transitions(),
+                                invariants.apply(index),
+                                net.instances(),
+                                net.location()))
+                .toList();
+        return new Model(nets, model.switches(), model.rules(), model.initial());
     }
 
     /** Turns an answer to the canonical task into the model's terms. */

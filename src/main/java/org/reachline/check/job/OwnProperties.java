@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
@@ -44,8 +45,13 @@ final class OwnProperties {
                 : Streams.zip(
                                 parsed.properties().stream(),
                                 verdicts.stream(),
-                                new OwnProperties(parsed.model())::result)
+                                new OwnProperties(parsed.model())::resultIfDecided)
+                        .flatMap(Optional::stream)
                         .toList();
+    }
+
+    private Optional<PropertyResult> resultIfDecided(Property property, Verdict verdict) {
+        return verdict.equals(Verdict.UNDECIDED) ? Optional.empty() : Optional.of(result(property, verdict));
     }
 
     private PropertyResult result(Property property, Verdict verdict) {

@@ -35,7 +35,7 @@ import org.reachline.task.Witness;
  *
  * <p>Engines know nothing of planned ends, and show one standstill in a configuration. If that one is planned, another
  * may hide behind it. The formulas of {@link IdleMoves} usually rule that out, or lead to it. Otherwise the model is
- * searched state by state, which only a small one allows.
+ * searched state by state, which settles only a small one.
  */
 final class PlannedEnds {
     private final Model model;
@@ -50,11 +50,14 @@ final class PlannedEnds {
     private final EndSearch ends;
     private final IdentityHashMap<Witness, Optional<Witness>> judged = new IdentityHashMap<>();
 
-    PlannedEnds(Model model, FindingRules rules, Runnable interruption) {
+    /** @param undecided the configurations in which a standstill that is a finding was neither found nor ruled out */
+    record Standstills(List<Witness> witnesses, Set<Integer> undecided) {}
+
+    PlannedEnds(Model model, FindingRules rules) {
         this.model = model;
         this.rules = rules;
         interpreter = new Interpreter(model);
-        ends = new EndSearch(interpreter, this::isEnd, new SearchBudget(EndSearch.MOST_WORK, interruption));
+        ends = new EndSearch(interpreter, this::isEnd, new SearchBudget(EndSearch.MOST_WORK));
         standstills = new StandstillSearch(model, interpreter);
         switchesFrom = model.switchesBySource().stream()
                 .map(indexes -> indexes.stream().map(model.switches()::get).toList())
@@ -93,9 +96,9 @@ final class PlannedEnds {
      *
      * @param all the witnesses of a complete check
      * @param isWatch accepts the goals that stand for a broken {@link #watch}
-     * @throws NoVerdictException if that cannot be told
+     * @param unknown the configurations of which the engines have not told whether they have a standstill
      */
-    List<Witness> hidden(List<Witness> all, Predicate<Goal> isWatch) {
+    Standstills hidden(List<Witness> all, Predicate<Goal> isWatch, Set<Integer> unknown) {
         Set<Integer> open = new TreeSet<>();
         Set<Integer> shown = new HashSet<>();
         Set<Integer> deadlocked = new HashSet<>();
@@ -109,10 +112,13 @@ final class PlannedEnds {
                 unplanned(witness).ifPresent(_ -> shown.add(goal.configuration()));
             }
         }
-        open.removeIf(configuration -> !isJudged(configuration)
-                || shown.contains(configuration)
-                || surelyEnds(configuration, deadlocked, unproved));
-        return open.isEmpty() ? List.of() : search(open);
+        open.removeIf(
+                configuration -> unknown.contains(configuration) || surelyEnds(configuration, deadlocked, unproved));
+        Predicate<Integer> settled = configuration -> !isJudged(configuration) || shown.contains(configuration);
+        open.removeIf(settled);
+        List<Witness> found = open.isEmpty() ? List.of() : search(open);
+        unknown.stream().filter(settled.negate()).forEach(open::add);
+        return new Standstills(found, open);
     }
 
     /** Where the watches hold, a standstill has a few anytime steps, one switch to a planned end, and a few more. */
@@ -144,6 +150,7 @@ final class PlannedEnds {
                 .end();
     }
 
+    /** Takes the configurations that it settles out of the set. */
     private List<Witness> search(Set<Integer> open) {
         List<Witness> found = new ArrayList<>();
         StateSearch search = new StateSearch(model, interpreter, ends.budget());
@@ -156,12 +163,9 @@ final class PlannedEnds {
                 }
                 return open.isEmpty();
             });
+            open.clear();
         } catch (NoVerdictException _) {
-            String name = nameOf(open.iterator().next());
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.OVER_BUDGET,
-                    "configuration %1$s has too many states to tell whether all its standstills lead to a planned end; write 'allow no_standstill in %1$s' to check the rest"
-                            .formatted(name));
+            // What was found until then still holds.
         }
         return found;
     }

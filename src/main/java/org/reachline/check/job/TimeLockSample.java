@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
@@ -15,6 +16,7 @@ import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.Transition;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Task;
@@ -38,17 +40,15 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
 
     private static final long BYTES_OF_ALL_STATES = 32 << 20;
 
-    static TimeLockSample of(Task task, BigInteger states, Runnable interruption) {
+    static TimeLockSample of(Task task, BigInteger states) {
         Interpreter interpreter = new Interpreter(task.model());
         boolean small = states.compareTo(BigInteger.valueOf(mostStates(task.model()))) <= 0;
         Map<Integer, Witness> found = new TreeMap<>();
         boolean exhaustive = searchNearestFirst(
-                task,
-                interpreter,
-                new SearchBudget(small ? WORK_OF_ALL_STATES : WORK_OF_NEAREST_STATES, interruption),
-                found);
+                task, interpreter, new SearchBudget(small ? WORK_OF_ALL_STATES : WORK_OF_NEAREST_STATES), found);
         if (!exhaustive) {
-            walk(task, interpreter, new SearchBudget(WORK_OF_WALKS, interruption), found);
+            walk(task, interpreter, new SearchBudget(WORK_OF_WALKS), false, found);
+            walk(task, interpreter, new SearchBudget(WORK_OF_WALKS), true, found);
         }
         return new TimeLockSample(List.copyOf(found.values()), exhaustive);
     }
@@ -79,8 +79,9 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
         }
     }
 
-    /** No step leaves a time lock, so random walks fall into those that lie deep. */
-    private static void walk(Task task, Interpreter plain, SearchBudget budget, Map<Integer, Witness> found) {
+    /** No step leaves a time lock, so random walks fall into those that lie deep. Short ones take any edge. A {@code far} one takes the steps that the line takes by itself where it can, so that buttons do not hold it back. */
+    private static void walk(
+            Task task, Interpreter plain, SearchBudget budget, boolean far, Map<Integer, Witness> found) {
         Interpreter interpreter = plain.within(budget);
         SplittableRandom random = new SplittableRandom(0);
         try {
@@ -88,7 +89,7 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
                 budget.spend(MOVES_OF_A_WALK);
                 List<Move> moves = new ArrayList<>();
                 State state = State.declared(task.model(), entry);
-                while (moves.size() < MOVES_OF_A_WALK) {
+                while (moves.size() < (far ? Witness.MAX_MOVES : MOVES_OF_A_WALK)) {
                     if (!found.containsKey(state.configuration())
                             && isPlainlyLocked(state, task.model(), plain, budget)) {
                         found.put(state.configuration(), new Witness(goalAt(state), entry, List.copyOf(moves)));
@@ -97,6 +98,15 @@ record TimeLockSample(List<Witness> witnesses, boolean exhaustive) {
                     edges.removeIf(Edge::leadsOutside);
                     if (edges.isEmpty()) {
                         break;
+                    }
+                    List<Transition> transitions = task.model()
+                            .configurations()
+                            .get(state.configuration())
+                            .transitions();
+                    Predicate<Edge> own = edge -> edge.move() instanceof Move.Fire fire
+                            && fire.transitions().stream().map(transitions::get).anyMatch(Transition::fallsDue);
+                    if (far && edges.stream().anyMatch(own)) {
+                        edges.removeIf(own.negate());
                     }
                     Edge edge = edges.get(random.nextInt(edges.size()));
                     moves.add(edge.move());

@@ -19,7 +19,7 @@ import org.reachline.task.Witness;
 import org.reachline.warning.TimeLockProof;
 
 /**
- * What a complete check knows of its time locks. The engines decide them unless memory is short. Then a configuration has none if {@link
+ * What a complete check knows of its time locks. The count decides them unless memory is short. Then a configuration has none if {@link
  * TimeLockProof} says so. Otherwise its part is searched state by state, which settles it only if the part is small or a
  * time lock turns up.
  *
@@ -42,7 +42,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
             .build();
 
     /** The answers cover the model's graph. */
-    static TimeLocks in(Model model, BuiltInProperties properties, List<PartAnswer> answers, Runnable interruption) {
+    static TimeLocks in(Model model, BuiltInProperties properties, List<PartAnswer> answers) {
         List<Witness> witnesses = new ArrayList<>();
         SortedSet<Integer> undecided = new TreeSet<>();
         TraceBudget traces = new TraceBudget(Witness.MAX_MOVES);
@@ -59,7 +59,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                                 properties.seeksTimeLock(witness.goal().configuration()))
                         .forEach(witnesses::add);
             } else if (!open.isEmpty()) {
-                TimeLockSample sample = sample(answer, interruption);
+                TimeLockSample sample = sample(answer);
                 for (Witness witness :
                         answer.part().lift(sample.witnesses(), traces).witnesses()) {
                     if (open.remove(witness.goal().configuration())) {
@@ -72,13 +72,13 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
         return new TimeLocks(witnesses, List.copyOf(undecided));
     }
 
-    private static TimeLockSample sample(PartAnswer answer, Runnable interruption) {
+    private static TimeLockSample sample(PartAnswer answer) {
         byte[] task = answer.part().canonical().bytes();
         TimeLockSample sample = SAMPLES.getIfPresent(ByteBuffer.wrap(task));
         if (sample == null) {
             BigInteger states =
                     answer.shares().values().stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add);
-            sample = TimeLockSample.of(CanonicalTask.decode(task), states, interruption);
+            sample = TimeLockSample.of(CanonicalTask.decode(task), states);
             SAMPLES.put(ByteBuffer.wrap(task), sample);
         }
         return sample;

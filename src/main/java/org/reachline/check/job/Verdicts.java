@@ -22,6 +22,7 @@ import org.reachline.task.Goal;
 import org.reachline.task.Share;
 import org.reachline.task.Verdict;
 import org.reachline.task.Work;
+import org.reachline.warning.CycleSample;
 import org.reachline.warning.Warning;
 import org.reachline.warning.Warnings;
 
@@ -31,7 +32,7 @@ final class Verdicts {
 
     private final ParsedModel parsed;
     private final Map<Goal, Counterexample> counterexamples;
-    private final PartCycles cycles;
+
     private final List<Verdict> own;
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
@@ -52,7 +53,7 @@ final class Verdicts {
         });
         Map<Integer, PartAnswer> byConfiguration = new HashMap<>();
         answers.forEach(answer -> answer.shares().keySet().forEach(index -> byConfiguration.put(index, answer)));
-        cycles = new PartCycles(byConfiguration, answers.size());
+
         for (int index = 0; index < parsed.model().configurations().size(); index++) {
             PartAnswer answer = byConfiguration.get(index);
             Share share = answer == null
@@ -69,7 +70,13 @@ final class Verdicts {
         }
     }
 
-    Result.Complete result(JobLabel label, Work work, BuiltInProperties properties, List<Doubt> doubts) {
+    Result.Complete result(
+            JobLabel label,
+            Work work,
+            BuiltInProperties properties,
+            CycleSample cycles,
+            List<Doubt> doubts,
+            List<Undecided> undecided) {
         List<Warning> warnings = Warnings.of(
                 parsed,
                 shares,
@@ -91,24 +98,11 @@ final class Verdicts {
                                         .judge(warnings, doubts).stream(),
                                 OwnProperties.of(parsed, own).stream())
                         .toList(),
-                Stream.concat(
-                                Undecided.ofQuery(parsed.properties()),
-                                doubts.stream().flatMap(doubt -> doubt.unlessRuled(parsed).stream()))
+                Stream.concat(Undecided.ofQuery(parsed.properties()), undecided.stream())
                         .toList(),
                 warnings,
                 label.timed(work),
                 null);
-    }
-
-    Result.Complete result(JobLabel label, Work work, BuiltInProperties properties, TimeLocks timeLocks) {
-        return result(
-                label,
-                work,
-                properties,
-                timeLocks.undecided().stream()
-                        .map(index ->
-                                new Doubt(Allowance.NO_TIME_LOCK, index, "the search for time locks needs more memory"))
-                        .toList());
     }
 
     private void add(Share share, List<Counterexample> found, Reuse reuse) {

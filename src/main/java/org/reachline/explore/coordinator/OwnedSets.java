@@ -15,7 +15,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.property.ReachableSets;
+import org.reachline.property.ProgressSets;
 import org.reachline.property.SetOperation;
 import org.reachline.shard.SetOrder;
 import org.reachline.task.Witness;
@@ -24,7 +24,7 @@ import org.reachline.task.Witness;
  * Sets of states that lie with their owners. Only counts and single states ever reach the coordinator. Orders that need no
  * answer wait for the next one that does, and share its wave.
  */
-final class OwnedSets implements ReachableSets {
+final class OwnedSets implements ProgressSets {
     private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
     private final Interpreter interpreter;
     private final FormulaBytes formulaBytes;
@@ -47,6 +47,11 @@ final class OwnedSets implements ReachableSets {
                 operation instanceof SetOperation.Marking(List<Formula> formulas)
                         ? new SetOrder.Select(set, formulaBytes.write(formulas))
                         : new SetOrder.Compute(set, operation));
+    }
+
+    @Override
+    public void computeProgressing(int set, int within, int ends, int row) {
+        tell(new SetOrder.Progressing(set, within, ends, row));
     }
 
     @Override
@@ -96,7 +101,10 @@ final class OwnedSets implements ReachableSets {
         return new Stays() {
             @Override
             public long longest(int subset) {
-                return numbers(new SetOrder.Longest(stays, subset), Math::max)[0];
+                long longest = numbers(new SetOrder.Longest(stays, subset), Math::max)[0];
+                return longest == LONGEST_STAY && numbers(new SetOrder.CutTimes(), Math::max)[0] > 0
+                        ? TOO_LONG
+                        : longest;
             }
 
             @Override

@@ -135,6 +135,8 @@ final class BackwardClockSets implements BackwardShards {
                 timedSets.add(set);
                 begin(set, new StayPass(ground, setOf(within)));
             }
+            case SetOrder.Progressing(int set, int within, int ends, int row) ->
+                begin(set, new ProgressPass(ground, setOf(within), setOf(ends), row));
             case SetOrder.Lasting(int set, int stays, long time) -> {
                 IntUnaryOperator timed = setOf(stays);
                 fill(set, marking -> ground.preimages().lasting(timed.applyAsInt(marking), time));
@@ -151,6 +153,8 @@ final class BackwardClockSets implements BackwardShards {
                 IntUnaryOperator states = setOf(subset);
                 reduce(marking -> longestTime(timed.applyAsInt(marking), states.applyAsInt(marking)), Math::max);
             }
+            case SetOrder.CutTimes _ ->
+                then(() -> answers.add(SetOrder.Answer.of(diagrams.backward().hasCutTimes() ? 1 : 0)));
             case SetOrder.LookUp(int set, List<State> states) ->
                 then(() -> answers.add(SetOrder.Answer.of(
                         states.stream().mapToLong(state -> lookUp(set, state)).toArray())));
@@ -165,6 +169,8 @@ final class BackwardClockSets implements BackwardShards {
                 begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.POSITIVE));
             case SetOperation.TimeLocked(int among) ->
                 begin(set, new TimeLockPass(ground, setOf(among), local.timeIsFree(among)));
+            case SetOperation.EndlessSteps(int within) ->
+                begin(set, new EndlessStepsPass(ground, setOf(within), local.outside(within)));
             case SetOperation.SomePath(int through, int goal) ->
                 begin(set, new SomePathPass(ground, setOf(through), setOf(goal)));
             case SetOperation.EveryPath(int through, int goal) ->

@@ -12,7 +12,7 @@ import org.reachline.task.MemoryAccount;
 
 /**
  * The batches of an owner that searches backwards. They are written as those of the forward search, but in place of a
- * marking's words, a subscription has those, its sender and its copy, and news have their copy and whether they are {@link
+ * marking's words, a subscription has those, its sender and its copy, and news have their copy, and their layer with whether they are {@link
  * Preimages#EVERYTHING}. One thread uses it at a time.
  */
 final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
@@ -63,9 +63,9 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
     }
 
     @Override
-    public void send(int owner, int copy, int summary, int news) {
+    public void send(int owner, int copy, int layer, int summary, int news) {
         record[0] = copy;
-        record[1] = news == Preimages.EVERYTHING ? 1 : 0;
+        record[1] = layer << 1 | (news == Preimages.EVERYTHING ? 1 : 0);
         outbox.add(owner, record, 0, summary, news == Preimages.EVERYTHING ? EMPTY : news);
     }
 
@@ -83,8 +83,9 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
                 } else {
                     pass.receive(
                             cells[at],
+                            cells[at + 1] >> 1,
                             summaries[index],
-                            cells[at + 1] == 1 ? Preimages.EVERYTHING : arrived.sets[index]);
+                            (cells[at + 1] & 1) == 1 ? Preimages.EVERYTHING : arrived.sets[index]);
                 }
             }
         }

@@ -44,10 +44,13 @@ abstract class BackwardPass implements ClockSets.Roots {
     /** What all passes of an owner work on. */
     record Ground(SetGraph graph, MarkingGraph markings, Preimages preimages, Moves moves, MemoryAccount memory) {}
 
-    /** Takes interned news for a copy that another owner has, with the {@link #summaryOf summary}. */
+    /**
+     * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs
+     * besides, and the layer says which, if a pass has several.
+     */
     @FunctionalInterface
     interface Mail {
-        void send(int owner, int copy, int summary, int news);
+        void send(int owner, int copy, int layer, int summary, int news);
     }
 
     BackwardPass(Ground ground) {
@@ -74,12 +77,12 @@ abstract class BackwardPass implements ClockSets.Roots {
     /** Returns the set of an own marking, once the pass is over. */
     abstract int result(int marking);
 
-    /** Returns an interned set that the subscribers of an own marking need besides its news. */
-    int summaryOf(int marking) {
-        return EMPTY;
+    /** Tells a subscriber the news of an own marking that has just had its turn. */
+    void tell(Mail mail, int owner, int copy, int marking, int news) {
+        mail.send(owner, copy, 0, EMPTY, news);
     }
 
-    void receive(int copy, int summary, int news) {
+    void receive(int copy, int layer, int summary, int news) {
         offer(copy, news);
     }
 
@@ -138,7 +141,7 @@ abstract class BackwardPass implements ClockSets.Roots {
             for (int at = subscribers.first()[marking];
                     news != EMPTY && at < subscribers.first()[marking + 1];
                     at += PAIR) {
-                mail.send(cells[at], cells[at + 1], summaryOf(marking), news);
+                tell(mail, cells[at], cells[at + 1], marking, news);
             }
         }
         MarkingGraph.Lists entering = markings.entering();

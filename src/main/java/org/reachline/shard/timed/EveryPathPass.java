@@ -10,7 +10,7 @@ import org.reachline.symbolic.Preimages;
  * Finds the states from which every path leads through a set into a goal. A state becomes pending whenever one of its edges
  * leads to news, and is news itself once none leads elsewhere.
  */
-final class EveryPathPass extends SomePathPass {
+class EveryPathPass extends SomePathPass {
     /** The states of each marking and copy that are not news, as far as this owner has heard. */
     private final int[] doubtful = newColumn();
 
@@ -28,8 +28,10 @@ final class EveryPathPass extends SomePathPass {
         for (int at = leaving.first()[marking];
                 sure != EMPTY && at < leaving.first()[marking + 1];
                 at += MarkingGraph.PAIR) {
-            sure = backward.difference(
-                    sure, sources(marking, sure, leaving.cells()[at + 1], doubtful[leaving.cells()[at]]));
+            if (takes(leaving.cells()[at + 1])) {
+                sure = backward.difference(
+                        sure, sources(marking, sure, leaving.cells()[at + 1], doubtful[leaving.cells()[at]]));
+            }
         }
         int news = diagrams.intern(diagrams.union(inGoal, sure));
         if (news == EMPTY) {
@@ -41,12 +43,12 @@ final class EveryPathPass extends SomePathPass {
     }
 
     @Override
-    int summaryOf(int marking) {
-        return doubtful[marking];
+    void tell(Mail mail, int owner, int copy, int marking, int news) {
+        mail.send(owner, copy, 0, doubtful[marking], news);
     }
 
     @Override
-    void receive(int copy, int summary, int news) {
+    void receive(int copy, int layer, int summary, int news) {
         doubtful[copy] = summary;
         offer(copy, news);
     }

@@ -12,6 +12,7 @@ import java.util.function.IntUnaryOperator;
 import org.reachline.clocks.BackwardSets;
 import org.reachline.model.Formula;
 import org.reachline.model.Switch;
+import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.Preimages;
@@ -48,6 +49,7 @@ final class LocalOperations {
             case SetOperation.Marking(List<Formula> formulas) -> satisfying(formulas);
             case SetOperation.Fires(List<List<Integer>> transitions) -> firing(transitions);
             case SetOperation.AtRest() -> marking -> preimages.atRest(all(marking), open(marking));
+            case SetOperation.Frozen(int among) -> frozen(sets.apply(among));
             case SetOperation.Intersection(int left, int right) -> combining(left, right, backward::intersection);
             case SetOperation.Union(int left, int right) ->
                 combining(left, right, graph.sets().diagrams()::union);
@@ -59,19 +61,36 @@ final class LocalOperations {
     /** Does the same for the states of a set in which time can pass, all clocks have stopped or an urgent switch is open. */
     IntUnaryOperator timeIsFree(int among) {
         IntUnaryOperator states = sets.apply(among);
-        IntUnaryOperator urgent = satisfying(graph.codec().nets().task().model().switchesBySource().stream()
-                .<Formula>map(indexes -> new Formula.Or(indexes.stream()
-                        .map(graph.codec().nets()::switchAt)
-                        .filter(Switch::urgent)
-                        .map(Switch::guard)
-                        .toList()))
-                .toList());
+        IntUnaryOperator urgent = urgent();
         return marking -> {
             int set = states.applyAsInt(marking);
             return set == EMPTY || urgent.applyAsInt(marking) != EMPTY
                     ? set
                     : preimages.waitingOrStopped(set, markings.shapeOf(marking));
         };
+    }
+
+    /** Does the same for the states that are not in a set. */
+    IntUnaryOperator outside(int set) {
+        return combining(ReachableSets.ALL, set, backward::difference);
+    }
+
+    private IntUnaryOperator frozen(IntUnaryOperator states) {
+        IntUnaryOperator urgent = urgent();
+        return marking -> {
+            int set = states.applyAsInt(marking);
+            return set == EMPTY || urgent.applyAsInt(marking) != EMPTY ? set : preimages.dueAtOnce(set, open(marking));
+        };
+    }
+
+    private IntUnaryOperator urgent() {
+        return satisfying(graph.codec().nets().task().model().switchesBySource().stream()
+                .<Formula>map(indexes -> new Formula.Or(indexes.stream()
+                        .map(graph.codec().nets()::switchAt)
+                        .filter(Switch::urgent)
+                        .map(Switch::guard)
+                        .toList()))
+                .toList());
     }
 
     private IntUnaryOperator combining(int left, int right, IntBinaryOperator combine) {

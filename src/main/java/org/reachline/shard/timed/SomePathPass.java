@@ -37,9 +37,14 @@ class SomePathPass extends BackwardPass {
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        if (left[source] != EMPTY && left[source] != pending(source)) {
+        if (takes(effect) && left[source] != EMPTY && left[source] != pending(source)) {
             offer(source, sources(source, left[source], effect, news));
         }
+    }
+
+    /** Whether a path may take the moves with this effect. */
+    boolean takes(int effect) {
+        return true;
     }
 
     @Override

@@ -10,10 +10,8 @@ final class TimeLockPass extends SomePathPass {
     }
 
     @Override
-    void follow(int source, int effect, int target, int news) {
-        if (!preimages.isSwitch(effect)) {
-            super.follow(source, effect, target, news);
-        }
+    boolean takes(int effect) {
+        return !preimages.isSwitch(effect);
     }
 
     @Override

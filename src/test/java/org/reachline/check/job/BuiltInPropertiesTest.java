@@ -71,7 +71,7 @@ final class BuiltInPropertiesTest {
     }
 
     /** Adds a configuration to end in, and perhaps calls the deadlocks of others planned too. */
-    private static String withPlannedEnds(String plain, Random random) {
+    static String withPlannedEnds(String plain, Random random) {
         Model model = Models.parse(plain);
         StringBuilder text = new StringBuilder(plain + "\nconfiguration Off { }  allow deadlock in Off\n");
         text.append(plain.contains("initial ") ? "" : "initial A\n");

@@ -29,6 +29,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
+import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomClaims;
@@ -69,6 +70,18 @@ class LocalExplorerTest {
             }
         }
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void judgesLongResponsesBesideIdleSwitchesAsTheirDefinitionDoes() {
+        try (LocalExplorer explorer = explorer(memory)) {
+            for (long seed = 0; seed < Integer.getInteger("claims.seeds", 20); seed++) {
+                byte[] task = CanonicalTask.of(LongResponses.task(seed)).bytes();
+                Outcomes.assertRight(
+                        CanonicalTask.decode(task),
+                        explorer.start(task, OPTIONS, 2).outcome().join());
+            }
+        }
     }
 
     /** The first limits that suffice have the sets collected again and again, also while batches are on their way. */

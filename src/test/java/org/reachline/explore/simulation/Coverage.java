@@ -49,7 +49,8 @@ final class Coverage {
         JUDGED_ON_SEVERAL_NODES,
         JUDGED_AGAIN,
         SOUGHT_TIME_LOCKS,
-        WALKED_A_PATH
+        WALKED_A_PATH,
+        FOLLOWED_IDLE_SWITCHES_AT_ONCE
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
@@ -149,6 +150,7 @@ final class Coverage {
             note(Feature.JUDGED_AGAIN, judging.size() > 1);
         } else if (order instanceof Order.OnSets(List<SetOrder> orders)) {
             note(Feature.WALKED_A_PATH, orders.getLast() instanceof SetOrder.Walk);
+            note(Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE, orders.getLast() instanceof SetOrder.Progressing);
             note(
                     Feature.SOUGHT_TIME_LOCKS,
                     orders.getLast() instanceof SetOrder.Compute(int _, SetOperation.TimeLocked _));

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -142,6 +143,19 @@ class SimulationTest {
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.JUDGED_ON_SEVERAL_NODES)).isGreaterThanOrEqualTo(seeds / 8);
         assertThat(reached.count(Coverage.Feature.JUDGED_AGAIN)).isGreaterThanOrEqualTo(seeds / 16);
+    }
+
+    @Test
+    void aLongResponseBesideIdleSwitchesIsJudgedInOneSearch() {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        int seeds = SEEDS / 64;
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                        .parallel()
+                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, LongResponses.task(seed), 0), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(reached.count(Coverage.Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE))
+                .isPositive();
     }
 
     /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */

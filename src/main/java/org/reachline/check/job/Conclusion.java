@@ -1,0 +1,124 @@
+package org.reachline.check.job;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Result;
+import org.reachline.check.Undecided;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.text.Allowance;
+import org.reachline.language.text.FindingRules;
+import org.reachline.model.Property;
+import org.reachline.property.ReachableSets;
+import org.reachline.task.Share;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+import org.reachline.task.Work;
+import org.reachline.warning.CycleSample;
+import org.reachline.warning.ZeroTimeCycles;
+
+/**
+ * Takes a model whose states are all counted to its result. What the count and a search of single states leave open is put to
+ * further tasks, and what those cannot answer is reported as undecided. The counts and the other verdicts stand. Not
+ * thread-safe.
+ */
+final class Conclusion {
+    private static final String TOO_LONG = String.format(
+            Locale.ROOT,
+            "the response always comes, but its longest time is over %,d units; use a coarser unit",
+            ReachableSets.LONGEST_STAY);
+
+    private final ParsedModel parsed;
+    private final BuiltInProperties properties;
+    private final Agenda agenda;
+    private final List<PartAnswer> answers;
+    private final PartCycles sampledCycles;
+    private final OpenFaults faults;
+    private final List<Witness> reported = new ArrayList<>();
+    private final List<Doubt> doubts = new ArrayList<>();
+    private final @Nullable DroppedClaims dropped;
+
+    /** The answers cover the model's graph. */
+    Conclusion(ParsedModel parsed, BuiltInProperties properties, Agenda agenda, List<PartAnswer> answers) {
+        this.parsed = parsed;
+        this.properties = properties;
+        this.agenda = agenda;
+        this.answers = answers;
+        sampledCycles = PartCycles.of(answers);
+        faults = new OpenFaults(parsed, agenda.traces());
+        dropped = agenda.whyClaimsAreDropped()
+                .map(_ -> new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim)))
+                .orElse(null);
+
+        PlannedEnds.Standstills standstills = properties.reported(
+                answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
+        reported.addAll(standstills.witnesses());
+        standstills.undecided().forEach(index -> doubts.add(new Doubt(Allowance.NO_STANDSTILL, index)));
+
+        TimeLocks timeLocks = TimeLocks.in(parsed.model(), properties, answers);
+        reported.addAll(timeLocks.witnesses());
+        timeLocks.undecided().forEach(index -> doubts.add(new Doubt(Allowance.NO_TIME_LOCK, index)));
+
+        answers.forEach(answer -> new TreeMap<>(answer.shares()).forEach((index, share) -> {
+            if (deniesCycles(index, share) && !sampledCycles.settles(index)) {
+                doubts.add(new Doubt(Allowance.ZERO_TIME_CYCLE, index));
+            }
+        }));
+    }
+
+    List<FollowUps.Question> questions() {
+        List<Integer> entries = answers.stream()
+                .flatMap(answer -> answer.part().entries().stream())
+                .sorted()
+                .toList();
+        return Stream.concat(
+                        faults.questions(doubts, agenda.groups(), entries).stream(),
+                        Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()))
+                .toList();
+    }
+
+    /** Each of the {@link #questions} has been answered or given up. */
+    Result.Complete result(JobLabel label, Work work) {
+        List<Witness> found =
+                Stream.concat(reported.stream(), faults.witnesses().stream()).toList();
+        List<Verdict> own = dropped == null ? agenda.verdicts(answers) : dropped.verdicts();
+        List<Undecided> undecided = new ArrayList<>();
+        faults.remaining()
+                .forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
+        Streams.forEachPair(parsed.properties().stream(), own.stream(), (property, verdict) -> {
+            if (verdict.equals(Verdict.UNDECIDED)) {
+                String cause = agenda.whyClaimsAreDropped().orElse(TOO_LONG);
+                undecided.add(new Undecided(
+                        property.name(),
+                        null,
+                        property.location(),
+                        cause + "; remove the property to pass without it"));
+            }
+        });
+        CycleSample cycles = index -> faults.cycleIn(index).or(() -> sampledCycles.cycleIn(index));
+        return new Verdicts(parsed, answers, agenda.counterexamples(found), own)
+                .result(
+                        label,
+                        work,
+                        properties,
+                        cycles,
+                        List.copyOf(faults.remaining().keySet()),
+                        undecided);
+    }
+
+    /** Whether a configuration has a cycle or not decides the exit code, and the net's structure does not tell. */
+    private boolean deniesCycles(int index, Share share) {
+        FindingRules rules = parsed.findingRules();
+        return rules.denied().contains(Allowance.ZERO_TIME_CYCLE)
+                && !rules.allows(
+                        Allowance.ZERO_TIME_CYCLE,
+                        parsed.model().configurations().get(index).name())
+                && share.states().signum() > 0
+                && ZeroTimeCycles.dependOnStates(parsed.model(), index, share);
+    }
+}

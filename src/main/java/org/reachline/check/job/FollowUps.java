@@ -1,0 +1,90 @@
+package org.reachline.check.job;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+import org.reachline.task.Witness;
+import org.reachline.task.Work;
+
+/** Runs the tasks by which a job decides what its count has left open. Only the job's steps change it. */
+final class FollowUps {
+    /** Limits the tasks and the replies that one job has others hold for it. */
+    private static final int MOST_UNDER_WAY = 64;
+
+    private final TaskRunner runner;
+    private final CheckOptions options;
+    private final Executor steps;
+    private final Queue<Question> waiting;
+    private final Map<TaskRun, Question> underWay = new ConcurrentHashMap<>();
+    private volatile Work work = Work.NONE;
+
+    /** A task, and who hears of its answer or of why there is none. One of the two is called, once. */
+    record Question(ModelPart part, Consumer<PartAnswer> answered, Consumer<String> unanswered) {}
+
+    /** {@code steps} runs an event as a step of the job. */
+    FollowUps(List<Question> questions, TaskRunner runner, CheckOptions options, Executor steps) {
+        this.runner = runner;
+        this.options = options;
+        this.steps = steps;
+        waiting = new ArrayDeque<>(questions);
+    }
+
+    /** Starts the tasks that have room, and returns whether all have ended. */
+    boolean advance() {
+        while (!waiting.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
+            Question question = waiting.remove();
+            TaskRun run = runner.start(question.part().canonical().bytes(), options);
+            underWay.put(run, question);
+            run.confirm();
+            var _ = run.answer().whenComplete((answer, failure) -> steps.execute(() -> end(run, answer, failure)));
+        }
+        return underWay.isEmpty();
+    }
+
+    Stream<Progress> progress() {
+        return underWay.keySet().stream().map(TaskRun::progress);
+    }
+
+    Work work() {
+        return work;
+    }
+
+    /** Ends all that remain. */
+    void abandon(String cause) {
+
+        Iterables.concat(underWay.values(), waiting)
+                .forEach(question -> question.unanswered().accept(cause));
+        List<TaskRun> runs = List.copyOf(underWay.keySet());
+        underWay.clear();
+        waiting.clear();
+        runs.forEach(TaskRun::cancel);
+    }
+
+    private void end(TaskRun run, Answer answer, @Nullable Throwable failure) {
+        Question question = underWay.get(run);
+        if (question == null) {
+            return;
+        }
+        ModelPart part = question.part();
+        if (failure == null) {
+            question.answered().accept(part.lift(answer, new TraceBudget(Witness.MAX_MOVES)));
+            work = work.plus(answer.outcome().work());
+        } else {
+            question.unanswered().accept(part.canonical().restoreNames(Failures.describe(failure)));
+        }
+        underWay.remove(run);
+    }
+}

@@ -1,0 +1,67 @@
+package org.reachline.property;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.reachline.concurrent.Interruption;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+
+/** Bounds how many switches in a row, with no wait, it takes to get anywhere that such switches lead. */
+final class IdleSwitches {
+    /** Each switch of a row costs a set for each marking. */
+    private static final int LONGEST_ROW = 255;
+
+    /**
+     * What a row of switches makes of any state. For each place it has twice the index of the place whose tokens it gets, plus 1 if
+     * it also gets its clock; or, if its tokens are fixed, -1 less their number.
+     */
+    private record Origins(int configuration, IntList ofPlaces) {}
+
+    private IdleSwitches() {}
+
+    /** A shortest row has other origins after each switch, so their number bounds it. Returns nothing if they are too many. */
+    static OptionalInt longestRow(Model model) {
+        List<List<Integer>> switchesFrom = model.switchesBySource();
+        int longest = 0;
+        for (int start = 0; start < switchesFrom.size(); start++) {
+            int places = model.configurations().get(start).places().size();
+            Origins first = new Origins(
+                    start, IntArrayList.toList(IntStream.range(0, places).map(place -> 2 * place + 1)));
+            Set<Origins> seen = new HashSet<>(Set.of(first));
+            for (Queue<Origins> pending = new ArrayDeque<>(seen); !pending.isEmpty(); ) {
+                Origins before = pending.remove();
+                for (int index : switchesFrom.get(before.configuration())) {
+                    Interruption.poll();
+                    Origins after = after(before, model.switches().get(index), model);
+                    if (seen.add(after)) {
+                        pending.add(after);
+                    }
+                    if (seen.size() - 1 > LONGEST_ROW) {
+                        return OptionalInt.empty();
+                    }
+                }
+            }
+            longest = Math.max(longest, seen.size() - 1);
+        }
+        return OptionalInt.of(longest);
+    }
+
+    private static Origins after(Origins before, Switch change, Model model) {
+        IntList origins = IntArrayList.toList(
+                Arrays.stream(State.declared(model, change.target()).marking()).map(tokens -> -1 - tokens));
+        for (Switch.KeptPlace kept : change.kept()) {
+            int origin = before.ofPlaces().getInt(kept.source());
+            origins.set(kept.target(), origin < 0 || kept.keepsClock() ? origin : origin & ~1);
+        }
+        return new Origins(change.target(), origins);
+    }
+}

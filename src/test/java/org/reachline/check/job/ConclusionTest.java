@@ -1,0 +1,271 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.Answer;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Job;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.ScriptedRunner;
+import org.reachline.check.Source;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.compose.Composer;
+import org.reachline.interpreter.StandstillSearch;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.task.Work;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+/** What a job decides after its count, and what it keeps where it cannot. */
+final class ConclusionTest {
+    private static final CheckOptions EXPLORING =
+            new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000);
+
+    private static final String LATE_CYCLE = """
+            module Order { place todo = 30000, done, a = 1, b, out
+              transition make : todo[1, inf] -> done
+              transition go : a -> b when not todo
+              transition back : b -> a when not todo
+              transition leave : b -> out
+              transition again : out[1, inf] -> a }
+            configuration A { instance o : Order }
+            deny zero_time_cycle
+            """;
+    private static final String KILN = """
+            module Kiln { place heat = 1, soak, cool, busy, done
+              transition t : heat[1500000001, inf] -> soak
+              transition u : soak[1500000002, inf] -> cool
+              transition v : cool[1500000003, inf] -> busy
+              transition w : busy[3, 5] -> done
+              transition x : done[1, inf] -> heat }
+            configuration C { instance k : Kiln }
+            property handover : k.busy leads to k.done within 5
+            """;
+
+    @TempDir
+    Path data;
+
+    @Test
+    void aDeniedCycleIsFoundBeyondTheSample() {
+        Result.Complete result = check(LATE_CYCLE, EXPLORING);
+
+        assertThat(failing(result)).containsExactly("zero_time_cycle in A");
+        assertThat(result.failedProperties().getFirst().message()).contains("o.go and o.back");
+    }
+
+    @Test
+    void aDeniedCycleIsRuledOutBeyondTheSample() {
+        Result.Complete result = check("""
+                module Order { place todo = 30000, done, a, b = 1
+                  transition make : todo[1, inf] -> done
+                  transition go : a -> b when not todo
+                  transition back : b -> a when todo
+                  transition rest : done[1, inf] -> done when not todo }
+                configuration A { instance o : Order }
+                deny zero_time_cycle
+                """, EXPLORING);
+
+        assertThat(failing(result)).isEmpty();
+        assertThat(result.undecided()).isEmpty();
+    }
+
+    @Test
+    void aCycleMayHaveAnytimeSteps() {
+        assertThat(failing(check("""
+                module M { place idle = 1, button = 1, busy  transition start : idle -> busy
+                  transition work : busy[2, inf] -> busy  anytime transition press : button -> button }
+                configuration A { instance m : M }
+                deny zero_time_cycle
+                """, EXPLORING))).containsExactly("zero_time_cycle in A");
+    }
+
+    @Test
+    void aDeniedCycleIsUndecidedIfItsTaskFails() {
+        Result.Complete result = checkWith(LATE_CYCLE, task -> {
+            if (!task.claims().isEmpty()) {
+                throw new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory");
+            }
+            return PlainExplorer.explore(task);
+        });
+
+        assertThat(result.states()).isEqualTo(30_003);
+        assertThat(result.properties()).extracting(PropertyResult::name).doesNotContain("zero_time_cycle");
+        assertThat(result.undecided())
+                .filteredOn(open -> open.name().equals("zero_time_cycle"))
+                .singleElement()
+                .asString()
+                .contains("out of memory", "allow zero_time_cycle in A");
+    }
+
+    @Test
+    void theTimeLimitLeavesTheCountsAndTheRestUndecided() {
+        ScriptedRunner runner = new ScriptedRunner(0, PlainExplorer::explore);
+        Conclusion conclusion = concluded(LATE_CYCLE);
+        FollowUps followUps = new FollowUps(conclusion.questions(), runner, EXPLORING, Runnable::run);
+
+        assertThat(followUps.advance()).isFalse();
+        followUps.abandon("the time limit has passed");
+
+        assertThat(runner.ready(_ -> true)).isEmpty();
+        assertThat(conclusion
+                        .result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE)
+                        .undecided())
+                .isNotEmpty()
+                .allMatch(open -> open.message().contains("the time limit has passed"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"when not finished, 0", "'', 1"})
+    void aPlannedEndBesideManyButtonsIsDecided(String guard, int findings) {
+        String buttons = IntStream.range(0, 16)
+                .mapToObj(index -> "instance t%1$d : Toggle  connect m.running -> t%1$d.running ".formatted(index))
+                .collect(Collectors.joining());
+        Result.Complete result = check("""
+                module Toggle { input condition running  place off = 1, on_
+                  anytime transition up : off -> on_ when running
+                  anytime transition down : on_ -> off when running }
+                module Machine { place idle = 1, busy, finished, key = 1
+                  output condition running = not finished
+                  anytime transition start : idle -> busy
+                  transition stop : busy[2, inf] -> idle
+                  anytime transition finish : idle -> finished
+                  anytime transition turn : key -> key %s }
+                configuration Run { instance m : Machine %s }
+                configuration Off { }
+                initial Run
+                switch shut_down : Run -> Off when m.finished
+                allow deadlock in Off
+                """.formatted(guard, buttons), CheckOptions.DEFAULT);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(failing(result)).hasSize(findings);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1", "transition work : b -> a, 0"})
+    void aStandstillThatTheCountCannotJudgeIsDecidedAfterIt(String work, int findings) {
+        String text = """
+                module M { place a = 1, b  anytime transition up : a -> b  anytime transition down : b -> a  %s }
+                configuration A { instance m : M }
+                """.formatted(work);
+
+        Result.Complete result = checkWith(text, task -> {
+            if (task.seeksStandstill()) {
+                throw StandstillSearch.undecided();
+            }
+            return compose(task);
+        });
+
+        assertThat(result.states()).isEqualTo(2);
+        assertThat(result.undecided()).isEmpty();
+        assertThat(failing(result)).hasSize(findings);
+    }
+
+    @Test
+    void propertiesThatDoNotFitLeaveTheCountsAndThoseOnReachability() {
+        String text = """
+                module M { place a = 3, b  transition move : a[1, inf] -> b }
+                configuration A { instance m : M }
+                property stops : EF deadlock
+                property runs : AG not deadlock
+                property few : AG m.b < 2
+                property fills : EF m.b == 3
+                property overflows : EF m.b == 4
+                property moves : live m.move
+                """;
+
+        Result.Complete result = checkWith(text, task -> {
+            if (!task.claims().isEmpty()) {
+                throw new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory");
+            }
+            return compose(task);
+        });
+
+        assertThat(result.states()).isEqualTo(4);
+        assertThat(failing(result)).containsExactly("deadlock in A", "runs", "few", "overflows");
+        assertThat(result.properties())
+                .extracting(PropertyResult::name)
+                .contains("stops", "fills")
+                .doesNotContain("moves");
+        assertThat(result.undecidedNames()).containsExactly("moves");
+    }
+
+    @Test
+    void aShortResponseIsExactBesideTimesTooLongToHold() {
+        assertThat(check(KILN, EXPLORING).properties().getLast().value()).isEqualTo(5);
+    }
+
+    @Test
+    void aResponseThatIsTooLongToHoldCostsNoOtherVerdict() {
+        Result.Complete result = check(KILN + "property whole : k.heat leads to k.done", EXPLORING);
+
+        assertThat(result.undecidedNames()).containsExactly("whole");
+        assertThat(result.properties().getLast().value()).isEqualTo(5);
+    }
+
+    private static List<String> failing(Result result) {
+        return Findings.of(result).stream().map(Finding::name).toList();
+    }
+
+    private static Outcome compose(Task task) {
+        return new Composer(Store.NONE, new MemoryPool(1 << 28))
+                .compose(task, _ -> {})
+                .outcome();
+    }
+
+    private Result.Complete check(String text, CheckOptions options) {
+        try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
+            return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
+                    .result()
+                    .join();
+        }
+    }
+
+    private static Result.Complete checkWith(String text, Function<Task, Outcome> engine) {
+        ScriptedRunner runner = new ScriptedRunner(0, engine);
+        Job job = JobDriver.start(
+                JobLabel.of("model", "job", Duration.ZERO),
+                ModelReader.parse(Models.sources(text)),
+                CheckOptions.DEFAULT,
+                runner,
+                Runnable::run);
+        runner.answerAll(_ -> true);
+        return (Result.Complete) job.result().resultNow();
+    }
+
+    private static Conclusion concluded(String text) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        BuiltInProperties properties = new BuiltInProperties(parsed);
+        Agenda agenda = new Agenda(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
+        ModelPart part = agenda.cut(agenda.plan().getFirst().entries());
+        agenda.answered(
+                part,
+                new Answer(
+                        PlainExplorer.explore(
+                                CanonicalTask.decode(part.canonical().bytes())),
+                        Source.EXPLORED,
+                        List.of()));
+        return new Conclusion(parsed, properties, agenda, agenda.cover().orElseThrow());
+    }
+}

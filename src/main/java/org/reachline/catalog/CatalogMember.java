@@ -13,6 +13,8 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.transport.Peer;
@@ -42,32 +44,28 @@ public final class CatalogMember implements Catalog, AutoCloseable {
      * Puts an empty catalog into a first member's folder. Only for the creation of a cluster: on a member that has lost
      * its disk, it could turn the loss of all copies into a silently empty catalog.
      */
-    public static void form(Path folder, List<Peer> members) throws IOException {
+    public static void form(Path folder, Listing listing) throws IOException {
         CatalogFolder files = new CatalogFolder(folder);
         checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
-        files.seed(new Group(FIRST_GENERATION, members), files.emptyTable());
+        files.seed(Roster.first(new Group(FIRST_GENERATION, listing.members()), listing), files.emptyTable());
     }
 
-    /**
-     * Serves {@link Topic#CATALOG}, and returns at once.
-     *
-     * @param listed the members in this node's connection file, which may be older or newer than its copy
-     */
-    public static CatalogMember start(Transport transport, Path folder, List<Peer> listed) throws IOException {
-        return start(transport, folder, listed, Tuning.DEFAULT, Survey::floor);
+    /** Serves {@link Topic#CATALOG}, and returns at once. */
+    public static CatalogMember start(Transport transport, Path folder, Listing listing) throws IOException {
+        return start(transport, folder, listing, Tuning.DEFAULT, Survey::floor);
     }
 
     static CatalogMember start(
             Transport transport,
             Path folder,
-            List<Peer> listed,
+            Listing listing,
             Tuning tuning,
             Function<Survey, Optional<Floor>> admission)
             throws IOException {
         Custody custody =
-                new Custody(transport, new CatalogFolder(folder.toAbsolutePath().normalize()));
+                new Custody(transport, new CatalogFolder(folder.toAbsolutePath().normalize()), listing);
         if (!custody.hasCopy()
-                && listed.stream()
+                && listing.members().stream()
                         .anyMatch(peer -> peer.name().equals(transport.self().name()))) {
             LOG.warn("This node is listed as a catalog member but has no copy, and waits for one from a leader. "
                     + "A new cluster needs 'reachline cluster form' first; one that has lost every copy, "
@@ -76,9 +74,9 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         Keeper keeper = new Keeper(
                 transport,
                 custody,
-                new IdleCopy(transport, listed, tuning.checkEvery()),
+                new IdleCopy(transport, listing, tuning.checkEvery()),
                 tuning,
-                replica -> new Surveyor(transport, replica, listed, admission));
+                replica -> new Surveyor(transport, replica, listing, admission));
         CatalogMember member = new CatalogMember(keeper);
         keeper.start();
         transport.serve(Topic.CATALOG, member.reception::answer);

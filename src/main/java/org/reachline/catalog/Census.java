@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -11,7 +12,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.catalog.guard.Copies;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
@@ -20,7 +23,8 @@ import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
 /**
- * What an outsider sees of the catalog at one moment: the replies of some nodes, and of all members that they name.
+ * What an outsider sees of the catalog at one moment: the replies of some nodes, and of all members that they name. A
+ * node that holds another cluster's copy counts as silent.
  */
 record Census(Map<Peer, Request.Look.Reply> replies) {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -38,6 +42,7 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
                     .distinct()
                     .toList();
         }
+        census.dropOtherCatalogs(nodes);
         return census;
     }
 
@@ -55,7 +60,7 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
 
     Optional<Standing> leader() {
         return standings()
-                .filter(standing -> standing.leads() && standing.admitted())
+                .filter(standing -> standing.leads() && standing.admitted() && !copies().isStale(standing))
                 .max(Comparator.comparingLong(Standing::term));
     }
 
@@ -65,8 +70,9 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
 
     /** Tells whether enough members may vote to elect a leader without help. */
     boolean majorityCounts() {
-        return isMajority(
-                member -> standings().anyMatch(standing -> standing.member().equals(member) && standing.admitted()));
+        return isMajority(member -> standings()
+                .anyMatch(standing ->
+                        standing.member().equals(member) && standing.admitted() && !copies().isStale(standing)));
     }
 
     /** Tells whether a node that has left is being added again, or is a member for one that knows that it had left. */
@@ -82,17 +88,14 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
     }
 
     Optional<Standing> mostComplete() {
-        return holders().max(Standing.BY_COMPLETENESS);
+        return copies().best().filter(Standing::holdsLog);
     }
 
     /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */
     boolean hasCopyThatReaches(long generation, Position position) {
-        return replies.values().stream()
-                .filter(reply -> !reply.damaged())
-                .map(Request.Look.Reply::standing)
-                .filter(Objects::nonNull)
-                .max(Standing.BY_COMPLETENESS)
-                .filter(best -> !best.last().equals(Position.NONE))
+        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()))
+                .mostComplete()
+                .filter(best -> !copies().isStale(best))
                 .filter(best ->
                         best.group().generation() >= generation && best.last().compareTo(position) >= 0)
                 .filter(best ->
@@ -104,13 +107,33 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
         return holders().anyMatch(standing -> standing.member().name().equals(node.name()));
     }
 
+    /** Keeps the catalog that knows most of the nodes that were asked first. */
+    private void dropOtherCatalogs(List<Peer> nodes) {
+        standings()
+                .map(Standing::roster)
+                .max(Comparator.comparingLong(
+                        roster -> nodes.stream().filter(roster.seen()::contains).count()))
+                .ifPresent(own -> replies.values()
+                        .removeIf(reply -> reply.standing() != null
+                                && !reply.standing().roster().sharesCatalogWith(own)));
+    }
+
+    private Copies copies() {
+        Set<String> withoutCopy = replies.entrySet().stream()
+                .filter(reply ->
+                        reply.getValue().standing() == null && !reply.getValue().damaged())
+                .map(reply -> reply.getKey().name())
+                .collect(Collectors.toSet());
+        return new Copies(standings().toList(), withoutCopy);
+    }
+
     private boolean isMajority(Predicate<Peer> wanted) {
         List<Peer> members = mostComplete().map(best -> best.group().members()).orElse(List.of());
         return members.stream().filter(wanted).count() > members.size() / 2;
     }
 
     private Stream<Standing> holders() {
-        return standings().filter(standing -> !standing.last().equals(Position.NONE));
+        return standings().filter(Standing::holdsLog);
     }
 
     private Stream<Standing> standings() {

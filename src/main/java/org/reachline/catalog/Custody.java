@@ -1,12 +1,20 @@
 package org.reachline.catalog;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.raft.StoredRoster;
+import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +28,18 @@ final class Custody {
 
     private final Transport transport;
     private final CatalogFolder folder;
+    private final Listing listing;
     private volatile boolean hasCopy;
 
-    Custody(Transport transport, CatalogFolder folder) throws IOException {
+    Custody(Transport transport, CatalogFolder folder, Listing listing) throws IOException {
+        this.listing = listing;
         this.transport = transport;
         this.folder = folder;
         hasCopy = folder.current().isPresent();
+    }
+
+    Listing listing() {
+        return listing;
     }
 
     boolean hasCopy() {
@@ -47,28 +61,40 @@ final class Custody {
         return copy;
     }
 
-    /** Tells whether this node has no copy of a group's generation, or of a later one. */
-    boolean isBehind(Group group) throws IOException {
-        return folder.generation() < group.generation();
+    /** Tells whether this node has no copy and may take a caller's, or the caller holds a later generation of its own. */
+    boolean isBehind(Standing caller) throws IOException {
+        if (folder.current().isEmpty()) {
+            return listing.welcomes(caller, transport.self());
+        }
+        return folder.generation() < caller.group().generation()
+                && caller.holdsLog()
+                && roster().map(caller.roster()::sharesCatalogWith)
+                        .orElseGet(() -> listing.welcomes(caller, transport.self()));
     }
 
-    /** Joins a group that it is behind, if that has a place for this node. Any earlier copy is set aside. */
-    void follow(Group group) throws IOException {
+    /** Joins a caller that it is behind, if that has a place for this node. Any earlier copy is set aside. */
+    void follow(Standing caller) throws IOException {
+        Group group = caller.invited();
         if (group.contains(transport.self()) && mayJoin(group)) {
-            folder.join(group);
-            hasCopy = true;
-            LOG.info("Joining the catalog's members {}", group.names());
+            join(caller.roster());
         } else if (hasCopy) {
             depart(Departure.supersededBy(group), group);
         }
+    }
+
+    /** Starts anew with the catalog's roster, so that no call of another old copy can bring the old one back. */
+    void replace(Roster present) throws IOException {
+        setAside("its history is not that of the members " + present.group().names());
+        join(present);
     }
 
     Table emptyTable() {
         return folder.emptyTable();
     }
 
-    void seed(Group successors, Table contents) throws IOException {
-        folder.seed(successors, contents);
+    void seed(Group successors, List<Peer> absent, Table contents) throws IOException {
+        Roster first = Roster.first(successors, listing).having(absent);
+        folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
         hasCopy = true;
         LOG.warn("Recovered the catalog from this node's copy, with the members {}", successors.names());
     }
@@ -82,6 +108,24 @@ final class Custody {
         folder.setAside();
         hasCopy = false;
         LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
+    }
+
+    private void join(Roster roster) throws IOException {
+        folder.join(roster);
+        hasCopy = true;
+        LOG.info(
+                "Joining the catalog's members {}",
+                roster.group().with(transport.self()).names());
+    }
+
+    /** Returns nothing without a copy, or if its roster is damaged. */
+    private Optional<Roster> roster() throws IOException {
+        Optional<Copy> copy = folder.current();
+        try {
+            return copy.isEmpty() ? Optional.empty() : Optional.of(StoredRoster.read(copy.get(), listing));
+        } catch (DamageException | ReadFailure _) {
+            return Optional.empty();
+        }
     }
 
     /** With an empty copy, a node that has left would help a member that has missed this to lead a second catalog. */

@@ -12,9 +12,13 @@ import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
+import org.reachline.catalog.raft.StoredRoster;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
@@ -38,16 +42,16 @@ final class IdleCopy {
     private record Unusable(StoredCopy stored, @Nullable Standing salvageable) implements State {}
 
     private final Transport transport;
-    private final List<Peer> listed;
+    private final Listing listing;
     private final Duration patience;
     private final Stopwatch sinceReadsFail = Stopwatch.createUnstarted();
     private volatile State state = new Unknown();
     private volatile List<Peer> callers = List.of();
 
     /** Reads may fail for as long as the patience before the copy is unusable. */
-    IdleCopy(Transport transport, List<Peer> listed, Duration patience) {
+    IdleCopy(Transport transport, Listing listing, Duration patience) {
         this.transport = transport;
-        this.listed = listed;
+        this.listing = listing;
         this.patience = patience;
     }
 
@@ -102,7 +106,10 @@ final class IdleCopy {
         if (!(state instanceof Unusable unusable)) {
             return false;
         }
-        List<Peer> nodes = Stream.of(listed, callers, unusable.stored().group().members())
+        List<Peer> nodes = Stream.of(
+                        listing.members(),
+                        callers,
+                        unusable.stored().roster().group().members())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -118,17 +125,19 @@ final class IdleCopy {
     }
 
     private Standing read(Copy copy) throws IOException {
-        return new StoredCopy(transport.self(), copy, copy.readGroup()).standing();
+        return new StoredCopy(transport.self(), copy, StoredRoster.read(copy, listing), listing).standing();
     }
 
     private Unusable unusable(Copy copy) throws IOException {
-        Group group;
+        Roster roster;
         try {
-            group = copy.readGroup();
+            roster = StoredRoster.read(copy, listing);
         } catch (DamageException | ReadFailure _) {
-            group = new Group(copy.generation(), listed.isEmpty() ? List.of(transport.self()) : listed);
+            List<Peer> listed = listing.members().isEmpty() ? List.of(transport.self()) : listing.members();
+            Group guess = new Group(copy.generation(), listed);
+            roster = Roster.first(guess, listing).changedTo(guess, Position.NONE);
         }
-        StoredCopy stored = new StoredCopy(transport.self(), copy, group);
+        StoredCopy stored = new StoredCopy(transport.self(), copy, roster, listing);
         try {
             return new Unusable(stored, stored.salvageable());
         } catch (DamageException | ReadFailure _) {

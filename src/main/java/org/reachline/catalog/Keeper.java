@@ -21,6 +21,7 @@ import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.Tuning;
@@ -49,7 +50,7 @@ final class Keeper implements AutoCloseable {
     private final Function<Replica, Surveyor> surveyors;
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-keeper");
     private final AtomicBoolean stepping = new AtomicBoolean();
-    private volatile @Nullable Group news;
+    private volatile @Nullable Standing news;
     private volatile @Nullable Run run;
     private String lastTrouble = "";
 
@@ -91,16 +92,16 @@ final class Keeper implements AutoCloseable {
         return idle.look(custody.current());
     }
 
-    /**
-     * Takes note of a caller's group. A later generation than this node's copy supersedes that, and may name the node.
-     */
-    void hearOf(Group group) {
+    /** Takes note of a caller. A later generation than this node's copy supersedes that, and may name the node. */
+    void hearOf(Standing caller) {
+        Group group = caller.invited();
         idle.hearOf(group);
         boolean matters = replica()
-                .map(replica -> replica.group().generation() < group.generation())
+                .map(Replica::roster)
+                .map(own -> own.group().generation() < group.generation() && own.sharesCatalogWith(caller.roster()))
                 .orElse(hasCopy() || group.contains(transport.self()));
         if (matters) {
-            news = group;
+            news = caller;
             wake();
         }
     }
@@ -160,12 +161,12 @@ final class Keeper implements AutoCloseable {
     }
 
     private void step() throws IOException {
-        Group group = news;
+        Standing caller = news;
         news = null;
-        if (group != null && custody.isBehind(group)) {
+        if (caller != null && custody.isBehind(caller)) {
             stop();
             idle.forget();
-            custody.follow(group);
+            custody.follow(caller);
         }
         Run current = run;
         if (current == null) {
@@ -178,7 +179,7 @@ final class Keeper implements AutoCloseable {
             return;
         }
         stop();
-        if (!current.replica().isOutgrown()) {
+        if (!current.replica().hasDiverged()) {
             throw new IOException("it starts again from its disk, since " + failure.get());
         }
         custody.setAside(failure.get());
@@ -187,9 +188,13 @@ final class Keeper implements AutoCloseable {
     private void maintain(Run current) throws IOException {
         Optional<Survey> survey = current.surveyor().survey();
         Optional<Departure> departure = survey.flatMap(Survey::departure);
+        Optional<Roster> replacement = survey.flatMap(Survey::replacement);
         if (departure.isPresent()) {
             stop();
             custody.depart(departure.get(), survey.orElseThrow().group());
+        } else if (replacement.isPresent()) {
+            stop();
+            custody.replace(replacement.get());
         } else {
             current.replica().maintain();
         }
@@ -202,7 +207,7 @@ final class Keeper implements AutoCloseable {
             return;
         }
         try {
-            Replica replica = new Replica(transport, copy.get(), tuning);
+            Replica replica = new Replica(transport, copy.get(), custody.listing(), tuning);
             idle.forget();
             run = new Run(replica, surveyors.apply(replica));
         } catch (IOException e) {
@@ -230,8 +235,7 @@ final class Keeper implements AutoCloseable {
                 ? replica.get().stopWithWholeLog()
                 : idle.salvage().orElseGet(custody::emptyTable);
         stop();
-        FormerMembers.add(table, absent);
-        custody.seed(successors, table);
+        custody.seed(successors, absent, table);
         idle.forget();
         wake();
         return table.changedAtMillis();

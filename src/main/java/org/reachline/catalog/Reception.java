@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.concurrent.ThreadPools;
@@ -40,7 +41,7 @@ final class Reception implements AutoCloseable {
                 case Request.Look _ -> CompletableFuture.completedFuture(keeper.look());
                 case Request.Ask ask -> CompletableFuture.completedFuture(answer(ask));
                 case Request.Raft call ->
-                    CompletableFuture.completedFuture(replicaFor(call.group()).answer(call));
+                    CompletableFuture.completedFuture(replicaFor(call.caller()).answer(call));
                 case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
                 case Request.Restart restart -> keeper.restart(restart.successors(), restart.absent());
             };
@@ -50,19 +51,28 @@ final class Reception implements AutoCloseable {
         }
     }
 
-    private Standing answer(Request.Ask ask) throws IOException {
-        keeper.hearOf(ask.group());
-        Optional<Standing> idle = keeper.idleStanding()
-                .filter(own -> own.group().generation() >= ask.group().generation());
-        return idle.isPresent() ? idle.get() : replicaFor(ask.group()).answer(ask);
+    private Request.Ask.Reply answer(Request.Ask ask) throws IOException {
+        Optional<Standing> idle = keeper.idleStanding();
+        if (keeper.hasCopy() && idle.isEmpty()) {
+            return new Request.Ask.Reply(replicaFor(ask.asker()).answer(ask));
+        }
+        keeper.hearOf(ask.asker());
+        idle.ifPresent(own -> requireFellow(own.roster(), ask.asker()));
+        return new Request.Ask.Reply(idle.orElse(null));
     }
 
-    private Replica replicaFor(Group callers) throws IOException {
-        keeper.hearOf(callers);
+    private Replica replicaFor(Standing caller) throws IOException {
+        keeper.hearOf(caller);
         Replica replica = replica();
-        checkState(
-                replica.group().generation() >= callers.generation(), "this member is moving to the recovered catalog");
+        requireFellow(replica.roster(), caller);
         return replica;
+    }
+
+    private static void requireFellow(Roster own, Standing caller) {
+        checkState(own.sharesCatalogWith(caller.roster()), "this node holds another cluster's catalog");
+        checkState(
+                own.group().generation() >= caller.group().generation(),
+                "this member is moving to the recovered catalog");
     }
 
     private Replica replica() throws IOException {

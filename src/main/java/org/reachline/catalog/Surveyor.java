@@ -3,15 +3,23 @@ package org.reachline.catalog;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.transport.Peer;
@@ -19,81 +27,151 @@ import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes the surveys of one run of a member, and admits it once they allow. For one thread. */
+/** Takes the surveys of one run of a member, and admits it for as long as they allow. For one thread. */
 final class Surveyor {
     private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** Even a member that has caught up must learn that it was replaced, or that the catalog was recovered. */
+    /** Even a member that follows a leader must learn that it was replaced, or that the catalog was recovered. */
     private static final Duration REST = Duration.ofSeconds(2);
 
     private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
     private final Transport transport;
     private final Replica replica;
-    private final List<Peer> listed;
+    private final Listing listing;
     private final Function<Survey, Optional<Floor>> admission;
     private final Stopwatch sinceSurvey = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
     private boolean reportedCatchUp;
     private List<Peer> heardOf = List.of();
 
+    /** The members without which this copy has gone on. It stays out of service also if their holders fall silent. */
+    private @Nullable Roster missed;
+
     /** Until the member has caught up, the listed nodes are asked too. */
-    Surveyor(Transport transport, Replica replica, List<Peer> listed, Function<Survey, Optional<Floor>> admission) {
+    Surveyor(Transport transport, Replica replica, Listing listing, Function<Survey, Optional<Floor>> admission) {
         this.transport = transport;
         this.replica = replica;
-        this.listed = listed;
+        this.listing = listing;
         this.admission = admission;
     }
 
     /** Takes a survey if one is due, which blocks for a short while. */
     Optional<Survey> survey() throws IOException {
-        if (!reportedCatchUp && replica.hasCaughtUp()) {
-            reportedCatchUp = true;
+        boolean caughtUp = replica.hasCaughtUp();
+        if (caughtUp && !reportedCatchUp) {
+            // A connection file names nobody who joins later, so what this one names is no news for this copy again.
+            replica.updateRoster(roster -> roster.claimedBy(listing).having(listing.members()));
             LOG.info("This catalog member has caught up, and counts again");
         }
-        if (replica.hasCaughtUp() && sinceSurvey.elapsed().compareTo(REST) < 0) {
+        reportedCatchUp = caughtUp;
+        Optional<Group> news = replica.takeNews();
+        if (caughtUp
+                && news.isEmpty()
+                && replica.leader().isPresent()
+                && sinceSurvey.elapsed().compareTo(REST) < 0) {
             return Optional.empty();
         }
-        Group group = replica.group();
-        String self = transport.self().name();
-        List<Peer> asked = Stream.of(group.members(), heardOf, replica.hasCaughtUp() ? List.<Peer>of() : listed)
+        List<Peer> former = replica.read(FormerMembers::in);
+        replica.updateRoster(roster -> roster.having(former));
+        Survey survey = ask(Stream.of(
+                        replica.group().members(),
+                        news.map(Group::members).orElse(List.of()),
+                        missed == null ? List.<Peer>of() : missed.group().members(),
+                        heardOf,
+                        caughtUp ? List.<Peer>of() : listing.members())
                 .flatMap(List::stream)
-                .filter(peer -> !peer.name().equals(self))
-                .distinct()
-                .toList();
-        Request.Ask ask = new Request.Ask(group, self, replica.guard().run());
-        callOnFormerMembers(ask);
-        Map<Peer, Standing> answers = ask.sendToAll(transport, asked, TIMEOUT);
-        Survey survey = new Survey(
-                replica.standing(), answers.values().stream().distinct().toList());
+                .toList());
         heardOf = survey.group().members();
         sinceSurvey.reset().start();
-        if (replica.hasLostWrites()) {
-            report(
-                    "This catalog member has the only copy, and its log has lost acknowledged writes. It waits for 'catalog recover'");
-        } else if (!replica.hasCaughtUp()) {
-            admission.apply(survey).ifPresentOrElse(replica.guard()::admit, () -> reportWait(survey));
-        }
+        judge(survey);
         return Optional.of(survey);
     }
 
-    /** The question alone tells them of this generation. Most are gone for good, so no answer is waited for. */
-    private void callOnFormerMembers(Request.Ask ask) throws IOException {
+    /** Asks some nodes, and then those that their answers name. */
+    private Survey ask(List<Peer> nodes) throws IOException {
+        Request.Ask ask = new Request.Ask(replica.standing(), replica.guard().run());
+        callOnFormerMembers(ask);
+        Map<Peer, Request.Ask.Reply> answers = new HashMap<>();
+        Set<Peer> asked = new HashSet<>();
+        List<Peer> next = nodes;
+        Survey survey;
+        do {
+            List<Peer> others = next.stream()
+                    .filter(peer -> !peer.name().equals(transport.self().name()))
+                    .distinct()
+                    .toList();
+            asked.addAll(next);
+            answers.putAll(ask.sendToAll(transport, others, TIMEOUT));
+            survey = surveyOf(answers);
+            next = survey.named().stream().filter(peer -> !asked.contains(peer)).toList();
+        } while (!next.isEmpty());
+        for (Standing other : survey.others()) {
+            replica.learn(other);
+        }
+        return surveyOf(answers);
+    }
+
+    private Survey surveyOf(Map<Peer, Request.Ask.Reply> answers) {
+        return new Survey(
+                replica.standing(),
+                answers.values().stream()
+                        .map(Request.Ask.Reply::standing)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList(),
+                answers.entrySet().stream()
+                        .filter(answer -> answer.getValue().standing() == null)
+                        .map(answer -> answer.getKey().name())
+                        .collect(Collectors.toSet()));
+    }
+
+    private void judge(Survey survey) throws IOException {
+        missed = survey.missed()
+                .or(() -> Optional.ofNullable(missed))
+                .filter(roster -> survey.own().lacks(roster) && !survey.copies().isUndone(roster))
+                .orElse(null);
+        if (missed != null) {
+            replica.suspend();
+            report("This catalog member's copy has missed that the members became "
+                    + missed.group().names() + ", and serves nothing. It waits for a leader or for all of them");
+        } else if (replica.hasLostWrites()) {
+            report(
+                    "This catalog member has the only copy, and its log has lost acknowledged writes. It waits for 'catalog recover'");
+        } else if (!replica.hasCaughtUp()) {
+            Optional<Floor> floor = admission.apply(survey);
+            if (floor.isPresent()) {
+                replica.admit(floor.get());
+            } else {
+                report(obstacle(survey));
+            }
+        }
+    }
+
+    /** The question alone tells them of the present members. Most are gone for good, so no answer is waited for. */
+    private void callOnFormerMembers(Request.Ask ask) {
         if (replica.leadingTerm().isPresent()) {
-            for (Peer former : replica.read(FormerMembers::in)) {
+            for (Peer former : ask.asker().roster().formerMembers()) {
                 var _ = ask.send(transport, former, TIMEOUT);
             }
         }
     }
 
-    private void reportWait(Survey survey) {
+    private String obstacle(Survey survey) {
+        Roster own = survey.own().roster();
         if (survey.showsLoss()) {
-            report("Every catalog member's log has lost acknowledged writes. They wait for 'catalog recover'");
-            return;
+            return "Every catalog member's log has lost acknowledged writes. They wait for 'catalog recover'";
         }
-        report("This catalog member has restarted, and waits for a leader or for all members. No answer from: "
-                + survey.silent());
+        if (survey.silent().isEmpty() && survey.isPassedOver()) {
+            return "Other nodes have gone on from a copy that is older than this catalog member's, with the members "
+                    + survey.group().names() + ". It keeps its copy, and waits for the operator";
+        }
+        String wait = "This catalog member has restarted, and waits for a leader or for all members. No answer from: "
+                + survey.silent();
+        return own.claimedBy(listing).certificates().contains(listing.certificate())
+                ? wait
+                : wait + ". Its copy may be another cluster's, since the connection file names none of its members";
     }
 
     private void report(String obstacle) {

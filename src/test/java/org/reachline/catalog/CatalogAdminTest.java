@@ -140,7 +140,7 @@ class CatalogAdminTest {
             group.stop("a");
             CatalogFolder folder = new CatalogFolder(group.folder("a"));
             Path original = folder.current().orElseThrow().folder();
-            folder.join(new Group(folder.generation() + 1, group.peers()));
+            folder.join(TestGroup.roster(new Group(folder.generation() + 1, group.peers())));
             folder.setAside();
 
             Files.move(folder.asideFolder().resolve("1").resolve(original.getFileName()), original);

@@ -125,8 +125,9 @@ class CatalogTest {
     @Test
     void aCatalogIsFormedOnlyOnce() throws IOException {
         List<Peer> members = List.of(MemoryNetwork.peer("a"));
-        CatalogMember.form(root, members);
-        assertThatThrownBy(() -> CatalogMember.form(root, members)).hasMessageContaining("already holds a catalog");
+        CatalogMember.form(root, TestGroup.listing(members));
+        assertThatThrownBy(() -> CatalogMember.form(root, TestGroup.listing(members)))
+                .hasMessageContaining("already holds a catalog");
     }
 
     private static Catalog.Lead anyLead(TestGroup group) {

@@ -28,7 +28,7 @@ class DeposedLeaderTest {
             String leader = group.leader();
             Standing before = await(() -> group.standing(leader));
 
-            byte[] reply = new Request.Raft(before.group(), Request.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
+            byte[] reply = new Request.Raft(before, Request.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
                     .send(group.network.join("deposed"), before.member(), Duration.ofMinutes(1))
                     .join()
                     .message();

@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.guard.Survey;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.store.Folders;
 
@@ -148,7 +147,7 @@ class DiskFaultTest {
             Path log = CopyFiles.named(group, "a", "/log_inprogress");
             TestGroup.flipByte(log, Bytes.indexOf(Files.readAllBytes(log), "damaged".getBytes(UTF_8)));
             group.start("a");
-            await(() -> group.standing("a").filter(Standing::leads));
+            await(() -> group.member("a").members().stream().findAny());
             group.stop("a");
             group.start("a");
             group.assertStalls();

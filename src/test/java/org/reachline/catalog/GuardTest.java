@@ -96,7 +96,7 @@ class GuardTest {
             group.stop(group.names);
             group.wipe("a");
             group.wipe("b");
-            new CatalogFolder(group.folder("a")).join(members);
+            new CatalogFolder(group.folder("a")).join(TestGroup.roster(members));
             group.start(group.names);
             group.assertStalls();
         }
@@ -130,7 +130,7 @@ class GuardTest {
         group.stop(group.names);
         group.wipe("b");
         group.wipe("c");
-        CatalogMember.form(group.folder("c"), group.peers());
+        CatalogMember.form(group.folder("c"), TestGroup.listing(group.peers()));
         group.start(List.of("b", "c"));
     }
 }

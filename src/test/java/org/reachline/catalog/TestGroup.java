@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.store.Folders;
@@ -64,7 +68,7 @@ final class TestGroup implements AutoCloseable {
                 .mapToObj(i -> Character.toString('a' + i))
                 .toList();
         for (String name : names) {
-            CatalogMember.form(folder(name), peers());
+            CatalogMember.form(folder(name), listing(peers()));
         }
         start(names);
     }
@@ -83,6 +87,19 @@ final class TestGroup implements AutoCloseable {
 
     static void awaitTrue(BooleanSupplier condition) {
         await(() -> Optional.of(condition.getAsBoolean()).filter(holds -> holds));
+    }
+
+    /** Waits for the clock to pass a term. Only the quick elections of tests can get ahead of it. */
+    static void awaitClock(long term) {
+        awaitTrue(() -> Instant.now().getEpochSecond() > term);
+    }
+
+    static Listing listing(List<Peer> members) {
+        return new Listing("certificate", members);
+    }
+
+    static Roster roster(Group group) {
+        return Roster.first(group, listing(group.members()));
     }
 
     List<Peer> peers() {
@@ -106,7 +123,27 @@ final class TestGroup implements AutoCloseable {
     }
 
     CatalogAdmin admin() {
-        return new CatalogAdmin(network.join("operator"), peers());
+        return admin(peers());
+    }
+
+    CatalogAdmin admin(List<Peer> known) {
+        return new CatalogAdmin(network.join("operator"), known);
+    }
+
+    /** Starts nodes, makes them members, and returns all members. */
+    List<Peer> add(String... nodes) throws IOException, InterruptedException {
+        List<Peer> members = List.of();
+        for (String name : nodes) {
+            start(name);
+            members = admin(member(leader()).members()).add(MemoryNetwork.peer(name));
+        }
+        return members;
+    }
+
+    /** Starts a node, makes it a member in place of another, and returns all members. */
+    List<Peer> replace(String former, String successor) throws IOException, InterruptedException {
+        start(successor);
+        return admin(member(leader()).members()).replace(former, MemoryNetwork.peer(successor));
     }
 
     void start(String name) throws IOException {
@@ -115,7 +152,11 @@ final class TestGroup implements AutoCloseable {
 
     /** Starts a node whose connection file lists these members. */
     void start(String name, List<Peer> listed) throws IOException {
-        running.put(name, CatalogMember.start(network.join(name), folder(name), listed, tuning, admission));
+        start(name, listing(listed));
+    }
+
+    void start(String name, Listing listing) throws IOException {
+        running.put(name, CatalogMember.start(network.join(name), folder(name), listing, tuning, admission));
     }
 
     void start(List<String> members) throws IOException {

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.store.Cbor;
 import org.reachline.store.DurableFiles;
 import org.reachline.store.Folders;
@@ -40,8 +40,8 @@ public record CatalogFolder(Path folder) {
     }
 
     /** Starts a copy that has yet to be filled by a leader, in place of any earlier generation. */
-    public void join(Group group) throws IOException {
-        publish(emptyCopy(group), group);
+    public void join(Roster roster) throws IOException {
+        publish(emptyCopy(roster.group()), roster);
     }
 
     /** Returns a table for {@link #seed} to start from, where there is no copy. */
@@ -50,10 +50,10 @@ public record CatalogFolder(Path folder) {
     }
 
     /** Starts a generation with a table's contents, in place of any earlier generation. */
-    public void seed(Group group, Table contents) throws IOException {
-        Copy copy = emptyCopy(group);
-        copy.snapshots().writeCopy(contents, new Position(group.generation(), 1));
-        publish(copy, group);
+    public void seed(Roster roster, Table contents) throws IOException {
+        Copy copy = emptyCopy(roster.group());
+        copy.snapshots().writeCopy(contents, roster.group().start());
+        publish(copy, roster);
     }
 
     /** Leaves this node without a copy. */
@@ -97,9 +97,9 @@ public record CatalogFolder(Path folder) {
         return copy;
     }
 
-    private void publish(Copy copy, Group group) throws IOException {
+    private void publish(Copy copy, Roster roster) throws IOException {
         List<Copy> earlier = copies();
-        copy.writeGroup(group);
+        copy.writeRoster(roster);
         setAside(earlier);
     }
 

@@ -6,13 +6,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.store.Cbor;
 import org.reachline.store.DurableFiles;
 import org.reachline.store.Folders;
 
 /** The folder of a member's copy of one generation. The copy exists once its group file does, and stays if that is lost. */
 public record Copy(Path folder) {
-    private static final int GROUP_VERSION = 1;
+    /** Version 1 holds only the members. */
+    private static final int GROUP_VERSION = 2;
+
+    /** Works out the roster of a copy that has stored only its members. */
+    public interface Conversion {
+        Roster of(Group members) throws IOException;
+    }
 
     public long generation() {
         return Long.parseLong(folder.getFileName().toString());
@@ -64,13 +71,17 @@ public record Copy(Path folder) {
         return new Watermark(this);
     }
 
-    public Group readGroup() throws IOException {
+    public Roster readRoster(Conversion conversion) throws IOException {
         return ChecksummedFile.read(
-                groupFile(), GROUP_VERSION, (_, body) -> Cbor.read(body.readAllBytes(), Group.class));
+                groupFile(),
+                GROUP_VERSION,
+                (version, body) -> version == 1
+                        ? conversion.of(Cbor.read(body.readAllBytes(), Group.class))
+                        : Cbor.read(body.readAllBytes(), Roster.class));
     }
 
-    public void writeGroup(Group group) throws IOException {
-        ChecksummedFile.write(groupFile(), GROUP_VERSION, body -> body.write(Cbor.write(group)));
+    public void writeRoster(Roster roster) throws IOException {
+        ChecksummedFile.write(groupFile(), GROUP_VERSION, body -> body.write(Cbor.write(roster)));
     }
 
     /** Throws {@link DamageException} if the group file is missing or has changed. */

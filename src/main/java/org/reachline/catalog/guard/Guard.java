@@ -36,6 +36,20 @@ public final class Guard {
         floor = floor == null ? found : new Floor(Math.max(floor.term(), found.term()), found.log());
     }
 
+    /** Promises to follow no earlier term, and to give no other vote in this one. Fails if this member is not admitted. */
+    public synchronized boolean promise(long term) {
+        if (floor == null || term <= floor.term()) {
+            return false;
+        }
+        floor = new Floor(term, floor.log());
+        return true;
+    }
+
+    /** Takes the admission back, since it rested on the answers of other members than the present ones. */
+    public synchronized void suspend() {
+        floor = null;
+    }
+
     public synchronized long ticket() {
         return ticket;
     }

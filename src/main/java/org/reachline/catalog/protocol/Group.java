@@ -2,6 +2,7 @@ package org.reachline.catalog.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,12 +32,17 @@ public record Group(long generation, List<Peer> members) {
         return member(node.name()).isPresent();
     }
 
-    /**
-     * Tells whether another group is this one as it was while it had a single member. It cannot be a later state, since
-     * a replacement leaves the size as it was and has one more member meanwhile.
-     */
-    public boolean hasOutgrown(Group other) {
-        return generation == other.generation && other.members.size() == 1 && members.size() > 2;
+    /** Tells whether one of some nodes is a member, at the same address. */
+    public boolean meets(Collection<Peer> nodes) {
+        return nodes.stream()
+                .anyMatch(node -> member(node.name())
+                        .filter(member -> member.host().equals(node.host()) && member.port() == node.port())
+                        .isPresent());
+    }
+
+    /** Returns the position of the snapshot with which its generation starts. */
+    public Position start() {
+        return new Position(generation, 1);
     }
 
     public Group with(Peer node) {

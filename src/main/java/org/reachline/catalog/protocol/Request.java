@@ -52,15 +52,18 @@ public sealed interface Request<R> {
     }
 
     /** A member's question for another's standing. The {@code run} is drawn anew each time the asker starts. */
-    record Ask(Group group, String asker, long run) implements Request<Standing> {
+    record Ask(Standing asker, long run) implements Request<Ask.Reply> {
+        /** A node that holds no copy of the catalog has no standing. */
+        public record Reply(@Nullable Standing standing) {}
+
         @Override
-        public Class<Standing> replyType() {
-            return Standing.class;
+        public Class<Ask.Reply> replyType() {
+            return Ask.Reply.class;
         }
     }
 
     /** One of Ratis's own calls. A vote is asked for with the ticket that came with an earlier reply. */
-    record Raft(Group group, Kind kind, long ticket, byte[] message) implements Request<Raft.Reply> {
+    record Raft(Standing caller, Kind kind, long ticket, byte[] message) implements Request<Raft.Reply> {
         public enum Kind {
             VOTE,
             APPEND,

@@ -1,33 +1,56 @@
 package org.reachline.catalog.protocol;
 
-import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.transport.Peer;
 
 /**
  * Where a member stands at one moment.
  *
+ * @param group the roster's members, or those of a later entry of its log, which need not be committed
  * @param joining the node that this member, as the leader, is adding to the group
+ * @param strangers the nodes that its connection file names, and its roster has not seen
  * @param last the end of its log
  * @param acknowledged the last write that it knew to be committed, even if its log has since lost that
  * @param admitted whether its votes and acknowledgements count again since it last started
  */
 public record Standing(
         Peer member,
+        Roster roster,
         Group group,
         @Nullable Peer joining,
+        List<Peer> strangers,
         long term,
         Position last,
         Position acknowledged,
         boolean admitted,
         boolean leads) {
-    /** Orders members from the least complete copy to the most. */
-    public static final Comparator<Standing> BY_COMPLETENESS = Comparator.comparingLong(
-                    (Standing standing) -> standing.group().generation())
-            .thenComparing(Standing::last);
-
     /** Returns the members and the node that is joining them. */
     public Group invited() {
         return joining == null ? group : group.with(joining);
+    }
+
+    public boolean holdsLog() {
+        return !last.equals(Position.NONE);
+    }
+
+    /** Tells whether its log has come as far as the change of members that it knows of. */
+    public boolean reachesRoster() {
+        return last.compareTo(roster.since()) >= 0;
+    }
+
+    /**
+     * Tells whether it has missed the change to a roster's members. It may have that in its log if it holds a change
+     * that it has not applied, or has lost its own roster.
+     */
+    public boolean lacks(Roster other) {
+        return other.outdates(roster)
+                && group.equals(roster.group())
+                && !roster.since().equals(Position.NONE);
+    }
+
+    /** Tells whether it has missed the change to a roster's members, and holds entries that are later. */
+    public boolean wentOnWithout(Roster other) {
+        return lacks(other) && last.compareTo(other.since()) >= 0;
     }
 }

@@ -9,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
@@ -21,6 +22,7 @@ import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 
 /** Lets other members' calls reach this member's Ratis, as far as the guard allows. For one thread at a time. */
 final class RaftGate {
@@ -29,9 +31,11 @@ final class RaftGate {
     private final Guard guard;
     private final RaftServer.Division division;
     private final TableMachine machine;
+    private final Membership membership;
     private final Replica replica;
 
-    RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Replica replica) {
+    RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Membership membership, Replica replica) {
+        this.membership = membership;
         this.guard = guard;
         this.division = division;
         this.machine = machine;
@@ -52,7 +56,17 @@ final class RaftGate {
         if (!Votes.allowed(floor, request) || !(request.getPreVote() || ticket == guard.ticket())) {
             return Votes.refusal(floor, request);
         }
-        return division.getRaftServer().requestVote(request);
+        return membership.isKnownToRatis()
+                ? division.getRaftServer().requestVote(request)
+                : voteInPlaceOfRatis(floor, request);
+    }
+
+    /** Ratis refuses a candidate that its log does not name yet, and only a leader can send it the rest of that log. */
+    private RequestVoteReplyProto voteInPlaceOfRatis(Floor floor, RequestVoteRequestProto request) {
+        Standing own = replica.glance();
+        boolean granted = Votes.allowed(new Floor(own.term(), own.last()), request)
+                && (request.getPreVote() || guard.promise(request.getCandidateTerm()));
+        return granted ? Votes.grant(request) : Votes.refusal(new Floor(own.term(), floor.log()), request);
     }
 
     private AppendEntriesReplyProto append(Floor floor, AppendEntriesRequestProto request) throws IOException {
@@ -63,8 +77,16 @@ final class RaftGate {
                     .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
                     .build();
         }
+        requireSameHistory(RaftTypes.position(request.getPreviousLog()));
+        for (LogEntryProto entry : request.getEntriesList()) {
+            requireSameHistory(new Position(entry.getTerm(), entry.getIndex()));
+        }
         try {
-            return await(division.getRaftServer().appendEntriesAsync(request));
+            CompletableFuture<AppendEntriesReplyProto> written =
+                    division.getRaftServer().appendEntriesAsync(request);
+            // The entries may name earlier members, and take effect before they are written.
+            membership.review();
+            return await(written);
         } catch (IOException | RuntimeException e) {
             // Ratis keeps an entry in memory that it could not write, and would acknowledge it when it is sent again.
             replica.fail("it cannot write its log: " + Throwables.getRootCause(e));
@@ -84,6 +106,7 @@ final class RaftGate {
         }
         InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
         Position position = RaftTypes.position(chunk.getTermIndex());
+        requireSameHistory(position);
         if (chunk.getRequestIndex() == 0) {
             machine.snapshots().clearArrivals();
             dropConflictingEntries(position);
@@ -100,6 +123,18 @@ final class RaftGate {
                 replica.fail("it cannot take a snapshot in: " + Throwables.getRootCause(e));
             }
             throw e;
+        }
+    }
+
+    /**
+     * Ratis never looks at what it has applied again. A leader whose log has a later term at or before that point went
+     * on from a backup, and this copy is of the history that was cut off.
+     */
+    private void requireSameHistory(Position leaders) throws IOException {
+        Position applied = machine.table().position();
+        if (leaders.term() > applied.term() && leaders.index() <= applied.index()) {
+            replica.noteDivergence();
+            throw new IOException("this member's copy is of another history");
         }
     }
 

@@ -32,8 +32,8 @@ import org.apache.ratis.util.IOUtils;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Tickets;
-import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
@@ -140,9 +140,10 @@ final class RaftLinks implements RaftServerRpc {
             throw new IOException("this member has stopped");
         }
         String name = header.getReplyId().toStringUtf8();
-        Group group = replica.invited();
-        Peer peer = group.member(name).orElseThrow(() -> new IOException(name + " is no member"));
-        CompletableFuture<byte[]> reply = new Request.Raft(group, kind, ticket, message.toByteArray())
+        Votes.floor(guard);
+        Standing own = replica.glance();
+        Peer peer = own.invited().member(name).orElseThrow(() -> new IOException(name + " is no member"));
+        CompletableFuture<byte[]> reply = new Request.Raft(own, kind, ticket, message.toByteArray())
                 .send(transport, peer, TIMEOUT)
                 .thenApply(answer -> {
                     tickets.note(name, answer.ticket());

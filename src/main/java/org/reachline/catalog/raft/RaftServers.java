@@ -5,7 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -37,24 +37,19 @@ final class RaftServers {
             RaftLinks links,
             Consumer<String> onFailure)
             throws IOException {
-        if (group.members().size() == 1 && machine.snapshotPosition().equals(Position.NONE)) {
+        if (group.names().equals(List.of(self.name()))
+                && machine.snapshotPosition().equals(Position.NONE)) {
             throw new DamageException("the snapshot in " + copy.folder() + " is missing");
         }
         RaftGroupId groupId = RaftTypes.groupId(group.generation());
         Path files = files(copy, group);
         Position end = LogRenewal.renew(copy, files, machine.snapshotPosition(), machine.watermark());
-        long leastTerm = end.term();
-        if (group.members().size() == 1) {
-            // If the disk is a restored backup, only the clock keeps it from leading in a term again. Attempts are
-            // numbered by their term, and other nodes may still run those of the lost one.
-            leastTerm = Math.max(leastTerm, Instant.now().getEpochSecond());
-        }
-        MetaFiles.renew(files, leastTerm);
+        MetaFiles.renew(files, end.term());
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.name()))
                 .setGroup(RaftGroup.valueOf(groupId, RaftTypes.peers(group.with(self))))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RaftSettings.of(copy, group, tuning))
+                .setProperties(RaftSettings.of(copy, tuning))
                 .setParameters(TransportRpcType.parameters(links))
                 .setStateMachine(machine)
                 .setThreadGroup(new ThreadGroup("catalog") {
@@ -73,10 +68,13 @@ final class RaftServers {
                 .resolve("current");
     }
 
-    /** Starts a server, or closes it and throws. */
-    static void start(RaftServer.Division division) throws IOException {
+    /** Starts a server whose elections wait for its membership, or closes it and throws. */
+    static void start(RaftServer.Division division, Membership membership) throws IOException {
         try {
-            division.getRaftServer().start();
+            synchronized (division) { // Ratis starts an election under this lock.
+                division.getRaftServer().start();
+                membership.review();
+            }
         } catch (IOException | RuntimeException e) {
             close(division);
             throw new IOException("its log does not open: " + Throwables.getRootCause(e), e);

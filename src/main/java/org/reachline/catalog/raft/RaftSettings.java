@@ -9,7 +9,6 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.protocol.Group;
 
 /** Where Ratis's defaults do not suit the catalog. Its default of a sync before each acknowledgement stays. */
 final class RaftSettings {
@@ -21,7 +20,7 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties of(Copy copy, Group group, Tuning tuning) {
+    static RaftProperties of(Copy copy, Tuning tuning) {
         RaftProperties settings = new RaftProperties() {
             // Its only list of files is the log's folder. Ratis would split that path at commas, and expand it.
             @Override
@@ -30,18 +29,14 @@ final class RaftSettings {
             }
         };
         settings.set(RaftConfigKeys.Rpc.TYPE_KEY, TransportRpcType.class.getName());
-        setTimes(settings, tuning.electionTimeout().toMillis(), group.members().size() == 1);
+        setTimes(settings, tuning.electionTimeout().toMillis());
         setLog(settings, tuning.snapshotAfterBytes());
         return settings;
     }
 
-    private static void setTimes(RaftProperties settings, long electionMillis, boolean alone) {
+    private static void setTimes(RaftProperties settings, long electionMillis) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(electionMillis));
         RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(electionMillis * 7 / 4));
-        if (alone) {
-            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(10));
-            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(20));
-        }
         RaftServerConfigKeys.Rpc.setSleepTime(settings, millis(electionMillis / 10));
         // A follower that overslept by more than this skips its election, which a busy core must not cause forever.
         RaftServerConfigKeys.setSleepDeviationThreshold(settings, millis(electionMillis));

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -24,8 +25,10 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
@@ -45,6 +48,9 @@ public final class Replica implements AutoCloseable {
     private final long generation;
     private final Tuning tuning;
     private final Guard guard = new Guard();
+    private final Listing listing;
+    private final StoredRoster roster;
+    private final Membership membership;
     private final TableMachine machine;
     private final RaftServer.Division division;
     private final Scrubber scrubber;
@@ -56,25 +62,29 @@ public final class Replica implements AutoCloseable {
     private final Object calls = new Object();
 
     private final AtomicReference<@Nullable Peer> joining = new AtomicReference<>();
+    private final AtomicReference<@Nullable Group> news = new AtomicReference<>();
     private volatile @Nullable String failure;
-    private volatile boolean outgrown;
+    private volatile boolean diverged;
 
     /** Starts from a copy. Throws {@link DamageException} if that is damaged. */
-    public Replica(Transport transport, Copy copy, Tuning tuning) throws IOException {
-        Group group = copy.readGroup();
+    public Replica(Transport transport, Copy copy, Listing listing, Tuning tuning) throws IOException {
+        roster = new StoredRoster(copy, listing);
+        Group group = roster.get().group();
+        this.listing = listing;
         this.copy = copy;
         this.tuning = tuning;
         self = transport.self();
         generation = group.generation();
-        machine = new TableMachine(copy, group, this::fail);
+        machine = new TableMachine(copy, roster, this::fail);
         links = new RaftLinks(transport, guard, this, machine);
         RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(generation));
-        gate = new RaftGate(guard, division, machine, this);
+        membership = new Membership(division, roster, guard, this::last);
+        gate = new RaftGate(guard, division, machine, membership, this);
         client = new RaftClient(server, RaftTypes.groupId(generation));
         scrubber = new Scrubber(
                 copy, RaftServers.files(copy, group), machine, this::lastSettledIndex, tuning.checkEvery());
-        RaftServers.start(division);
+        RaftServers.start(division, membership);
     }
 
     public Guard guard() {
@@ -105,7 +115,37 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the members. While one is added or removed, that one is among them. */
     public Group group() {
-        return RaftTypes.group(generation, division.getRaftConf().getAllPeers());
+        return membership.group();
+    }
+
+    public Roster roster() {
+        return roster.get();
+    }
+
+    /** Stores more that is known of the catalog. The members must stay as they are. */
+    public void updateRoster(UnaryOperator<Roster> change) throws IOException {
+        roster.update(change);
+    }
+
+    /** Takes over another member's roster if that is newer, and this copy can catch up with it. */
+    public void learn(Standing other) throws IOException {
+        membership.learn(other, this::glance);
+    }
+
+    /** Returns the members of a caller whose roster was newer than this copy's, once. */
+    public Optional<Group> takeNews() {
+        return Optional.ofNullable(news.getAndSet(null));
+    }
+
+    public void admit(Floor floor) throws IOException {
+        guard.admit(floor);
+        membership.review();
+    }
+
+    /** Stops voting, standing and serving until this member is admitted again. */
+    public void suspend() throws IOException {
+        guard.suspend();
+        membership.review();
     }
 
     /** Tells whether this member is admitted, and holds all that it may have held before it started. */
@@ -119,12 +159,12 @@ public final class Replica implements AutoCloseable {
 
     /** Tells whether this is the only copy, and has lost entries that it acknowledged. */
     public boolean hasLostWrites() {
-        return machine.watermark().showsLoss() && group().members().size() == 1;
+        return machine.watermark().showsLoss() && group().names().equals(List.of(self.name()));
     }
 
-    /** Tells whether this run has failed because its copy has one member, and the catalog has since got others. */
-    public boolean isOutgrown() {
-        return outgrown;
+    /** Tells whether this run has failed because a leader has gone on from a backup that is older than its copy. */
+    public boolean hasDiverged() {
+        return diverged;
     }
 
     /** Returns why this run cannot go on. */
@@ -150,35 +190,32 @@ public final class Replica implements AutoCloseable {
     }
 
     public Standing standing() {
-        Peer joiner = joining.get();
-        Optional<Floor> floor = guard.floor();
         synchronized (division) { // Ratis changes its role and term under this lock.
             checkState(failure().isEmpty(), "this member has stopped: %s", failure);
-            long term = Math.max(
-                    division.getInfo().getCurrentTerm(), floor.map(Floor::term).orElse(0L));
-            boolean leads =
-                    division.getInfo().isLeader() && term == division.getInfo().getCurrentTerm();
-            Position acknowledged = machine.watermark().position();
-            return new Standing(self, group(), joiner, term, last(), acknowledged, floor.isPresent(), leads);
+            return glance();
         }
     }
 
-    public Standing answer(Request.Ask survey) {
+    public Standing answer(Request.Ask survey) throws IOException {
         synchronized (calls) {
-            guard.noteSurvey(survey.asker(), survey.run());
+            hearFrom(survey.asker());
+            guard.noteSurvey(survey.asker().member().name(), survey.run());
             return standing();
         }
     }
 
     public Request.Raft.Reply answer(Request.Raft call) throws IOException {
         synchronized (calls) {
-            if (call.group().hasOutgrown(group())) {
-                outgrown = true;
-                fail("its copy is from before the catalog had other members");
-            }
-            checkState(failure().isEmpty(), "this member has stopped: %s", failure);
-            checkState(call.group().generation() == generation, "the catalog has been recovered since");
+            Standing caller = call.caller();
+            hearFrom(caller);
+            checkState(caller.group().generation() == generation, "the catalog has been recovered since");
+            checkState(
+                    !caller.lacks(roster()),
+                    "the members are now %s",
+                    roster().group().names());
+            checkState(!glance().wentOnWithout(caller.roster()), "this member has missed a change of members");
             byte[] reply = gate.answer(call);
+            learn(caller);
             return new Request.Raft.Reply(guard.ticket(), copy.freeBytes(), reply);
         }
     }
@@ -228,7 +265,9 @@ public final class Replica implements AutoCloseable {
             client.requestSnapshot();
         }
         scrubber.takeTurnIfDue();
-        if (links.hasStoppedCanvassing(division.getInfo().isCandidate())) {
+        membership.review();
+        if (links.hasStoppedCanvassing(
+                membership.isEligible() && division.getInfo().isCandidate())) {
             fail("its election has stopped");
         }
     }
@@ -248,9 +287,33 @@ public final class Replica implements AutoCloseable {
         RaftServers.close(division);
     }
 
-    Group invited() {
+    /** Returns the standing without waiting for Ratis, so its term and its role may not be of one moment. */
+    Standing glance() {
+        Optional<Floor> floor = guard.floor();
+        DivisionInfo info = division.getInfo();
+        long term = Math.max(info.getCurrentTerm(), floor.map(Floor::term).orElse(0L));
         Peer joiner = joining.get();
-        return joiner == null ? group() : group().with(joiner);
+        // Read in this order, a change that is applied meanwhile cannot make the copy seem to have missed it.
+        Position acknowledged = machine.watermark().position();
+        Position last = last();
+        Group group = group();
+        Roster stored = roster();
+        return new Standing(
+                self,
+                stored,
+                group,
+                joiner,
+                stored.strangers(listing),
+                term,
+                last,
+                acknowledged,
+                floor.isPresent(),
+                info.isLeader() && term == info.getCurrentTerm());
+    }
+
+    void noteDivergence() {
+        diverged = true;
+        fail("the catalog was restored from a backup that is older than this copy");
     }
 
     boolean hasFailed() {
@@ -260,6 +323,14 @@ public final class Replica implements AutoCloseable {
     void fail(String reason) {
         if (failure == null) {
             failure = reason;
+        }
+    }
+
+    private void hearFrom(Standing caller) throws IOException {
+        checkState(failure().isEmpty(), "this member has stopped: %s", failure);
+        if (caller.roster().outdates(roster())) {
+            news.set(caller.roster().group());
+            learn(caller);
         }
     }
 

@@ -6,22 +6,23 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 
 /** Reads a copy without Ratis. */
-public record StoredCopy(Peer self, Copy copy, Group group) {
+public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
     /** Returns what a run that started from this copy would answer before it is admitted. Writes nothing. */
     public Standing standing() throws IOException {
-        return standingAt(LogFiles.read(files(), copy.snapshots().position(), SegmentFile::read)
-                .end());
+        return standing(copy.snapshots().position(), SegmentFile::read);
     }
 
     /** Returns how far {@link #salvage} would get. Throws unless the snapshot is whole. */
     public Standing salvageable() throws IOException {
         Position snapshot = copy.snapshots().open().table().position();
-        return standingAt(LogFiles.read(files(), snapshot, SegmentFile::salvage).end());
+        return standing(snapshot, SegmentFile::salvage);
     }
 
     /** Returns the table after all entries that lie before the first that is damaged or cannot be read. */
@@ -39,12 +40,21 @@ public record StoredCopy(Peer self, Copy copy, Group group) {
         return replay.table();
     }
 
-    private Standing standingAt(Position end) throws IOException {
-        long term = Math.max(end.term(), MetaFiles.term(files()));
-        return new Standing(self, group, null, term, end, copy.readWatermark().position(), false, false);
+    private Standing standing(Position snapshot, LogFiles.Reader reader) throws IOException {
+        LogFiles log = LogFiles.read(files(), snapshot, reader);
+        Group group = roster.group();
+        for (MemberEntry entry : log.memberEntries(group.generation(), reader)) {
+            if (entry.position().compareTo(roster.since()) > 0) {
+                group = entry.members();
+            }
+        }
+        long term = Math.max(log.end().term(), MetaFiles.term(files()));
+        Position acknowledged = copy.readWatermark().position();
+        return new Standing(
+                self, roster, group, null, roster.strangers(listing), term, log.end(), acknowledged, false, false);
     }
 
     private Path files() {
-        return RaftServers.files(copy, group);
+        return RaftServers.files(copy, roster.group());
     }
 }

@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,13 +13,11 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
@@ -29,7 +26,6 @@ import org.reachline.catalog.disk.Snapshot;
 import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.disk.Watermark;
-import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
 import org.slf4j.Logger;
@@ -51,20 +47,20 @@ final class TableMachine extends BaseStateMachine {
     private final Copy copy;
     private final Consumer<String> onFailure;
     private final Watermark watermark;
+    private final StoredRoster roster;
     private final Path logFolder;
     private final SnapshotStorage snapshots;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile Replay replay;
     private volatile boolean installing;
     private boolean frozen;
-    private Group storedGroup;
     private List<SegmentFile> syncedLogFiles = List.of();
 
-    TableMachine(Copy copy, Group group, Consumer<String> onFailure) throws IOException {
+    TableMachine(Copy copy, StoredRoster roster, Consumer<String> onFailure) throws IOException {
         this.copy = copy;
         this.onFailure = onFailure;
-        logFolder = RaftServers.files(copy, group);
-        storedGroup = group;
+        logFolder = RaftServers.files(copy, roster.get().group());
+        this.roster = roster;
         watermark = copy.readWatermark();
         snapshots = new SnapshotStorage(copy);
         snapshots.clearArrivals();
@@ -86,6 +82,7 @@ final class TableMachine extends BaseStateMachine {
     /** Leaves the snapshots' folder alone from now on, since Ratis may outlive its run. */
     synchronized void freeze() {
         frozen = true;
+        roster.freeze();
     }
 
     /** Freezes, and returns a copy of the table after all entries of the log, committed or not. */
@@ -146,16 +143,11 @@ final class TableMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(term, index);
     }
 
+    /** Is also called, without a term, for the members that come with a snapshot. Those need not be committed. */
     @Override
     public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
-        List<RaftPeer> peers = new ArrayList<>(ProtoUtils.toRaftPeers(configuration.getPeersList()));
-        peers.addAll(ProtoUtils.toRaftPeers(configuration.getOldPeersList()));
-        Group group = RaftTypes.group(storedGroup.generation(), peers);
         try {
-            if (!group.equals(storedGroup)) {
-                copy.writeGroup(group);
-                storedGroup = group;
-            }
+            roster.apply(MemberEntry.of(copy.generation(), new Position(term, index), configuration));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -233,7 +225,7 @@ final class TableMachine extends BaseStateMachine {
     synchronized void rewriteGroup(IOException damage) throws IOException {
         if (!frozen) {
             LOG.warn("Writing a file of the catalog anew, since {}", damage.getMessage());
-            copy.writeGroup(storedGroup);
+            roster.rewrite();
         }
     }
 

@@ -24,6 +24,13 @@ final class Votes {
         return floor.allowsVote(electionTerm, RaftTypes.position(request.getCandidateLastEntry()));
     }
 
+    static RequestVoteReplyProto grant(RequestVoteRequestProto request) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(refusal(request.getServerRequest()).toBuilder().setSuccess(true))
+                .setTerm(request.getCandidateTerm())
+                .build();
+    }
+
     /** Names the floor's term, so that a candidate from an earlier one moves on. */
     static RequestVoteReplyProto refusal(Floor floor, RequestVoteRequestProto request) {
         return RequestVoteReplyProto.newBuilder()

@@ -1,5 +1,8 @@
 package org.reachline.cluster.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.reachline.catalog.CatalogMember;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.engine.CheckingEngine;
 import org.reachline.cluster.jobs.LedgerLimits;
@@ -48,10 +52,7 @@ public final class Node implements AutoCloseable {
                 self,
                 new InetSocketAddress(config.listenHost(), self.port()),
                 config.cluster().credentials()));
-        catalog = own(CatalogMember.start(
-                transport,
-                config.data().resolve(CATALOG_FOLDER),
-                config.cluster().catalog()));
+        catalog = own(CatalogMember.start(transport, config.data().resolve(CATALOG_FOLDER), listing(config.cluster())));
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         EventLoop loop = own(new EventLoop(transport));
@@ -65,7 +66,7 @@ public final class Node implements AutoCloseable {
 
     /** Prepares the folder of one of a new cluster's catalog members. This is done once, before its first start. */
     public static void formCatalog(ClusterFile cluster, Path data) throws IOException {
-        CatalogMember.form(data.resolve(CATALOG_FOLDER), cluster.catalog());
+        CatalogMember.form(data.resolve(CATALOG_FOLDER), listing(cluster));
     }
 
     /** Returns the default label of this machine. */
@@ -113,6 +114,11 @@ public final class Node implements AutoCloseable {
     public void close() throws IOException {
         closed = true;
         parts.close();
+    }
+
+    private static Listing listing(ClusterFile cluster) {
+        String certificate = cluster.credentials().certificate();
+        return new Listing(Hashing.sha256().hashString(certificate, UTF_8).toString(), cluster.catalog());
     }
 
     private void pollMembership(CompletableFuture<Void> joined) {

@@ -3,10 +3,12 @@ package org.reachline.catalog.guard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.testing.MemoryNetwork;
 
@@ -82,7 +84,7 @@ class SurveyTest {
     }
 
     private static Survey survey(Standing... others) {
-        return new Survey(OWN, List.of(others));
+        return new Survey(OWN, List.of(others), Set.of());
     }
 
     private static Standing leader(String name, long term, long index) {
@@ -95,6 +97,15 @@ class SurveyTest {
 
     private static Standing standing(String name, long term, long index, boolean admitted, boolean leads) {
         return new Standing(
-                MemoryNetwork.peer(name), FIVE, null, term, new Position(term, index), Position.NONE, admitted, leads);
+                MemoryNetwork.peer(name),
+                new Roster(Set.of("certificate"), FIVE, FIVE.start(), Set.of(), 0),
+                FIVE,
+                null,
+                List.of(),
+                term,
+                new Position(term, index),
+                Position.NONE,
+                admitted,
+                leads);
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.CatalogMember;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.Environment;
@@ -36,7 +37,7 @@ final class TestLedger implements Environment, AutoCloseable {
     /** Opens a member's copy. */
     TestLedger(Path folder, Peer self, LedgerLimits limits) throws IOException {
         this.limits = limits;
-        member = CatalogMember.start(network.join(self), folder, List.of(self));
+        member = CatalogMember.start(network.join(self), folder, new Listing("certificate", List.of(self)));
         while (member.lead().isEmpty()) {
             LockSupport.parkNanos(10_000_000);
         }
@@ -46,7 +47,7 @@ final class TestLedger implements Environment, AutoCloseable {
 
     static TestLedger form(Path folder, LedgerLimits limits) throws IOException {
         Peer self = MemoryNetwork.peer("a");
-        CatalogMember.form(folder, List.of(self));
+        CatalogMember.form(folder, new Listing("certificate", List.of(self)));
         return new TestLedger(folder, self, limits);
     }
 

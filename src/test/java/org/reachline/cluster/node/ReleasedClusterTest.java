@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.CatalogMember;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.JobLedger;
@@ -55,8 +56,8 @@ class ReleasedClusterTest {
         // The catalog names its member's port, which may be taken here, so no socket is used.
         try (MemoryNetwork network = new MemoryNetwork()) {
             Transport transport = network.join(MEMBER);
-            try (CatalogMember catalog =
-                            CatalogMember.start(transport, folder.resolve("node/catalog"), List.of(MEMBER));
+            try (CatalogMember catalog = CatalogMember.start(
+                            transport, folder.resolve("node/catalog"), new Listing("certificate", List.of(MEMBER)));
                     EventLoop loop = new EventLoop(transport)) {
                 while (catalog.lead().isEmpty()) {
                     Thread.sleep(50);

@@ -1,0 +1,94 @@
+package org.reachline.catalog.protocol;
+
+import com.google.common.collect.ImmutableSet;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.reachline.transport.Peer;
+
+/**
+ * Whose a copy is, and the newest members that it knows to be committed. A copy's roster never goes back, even while
+ * its log is older.
+ *
+ * @param certificates the digests of the certificates under which this catalog has run. They tell it from another
+ *     cluster's, also after the credentials have changed. A copy from before they were stored may have none.
+ * @param since the entry that last changed the members, or a later one
+ * @param seen the nodes that are known to be or to have been members
+ * @param headStart by how many seconds the terms of this generation are ahead of the clock
+ */
+public record Roster(Set<String> certificates, Group group, Position since, Set<Peer> seen, long headStart) {
+    public Roster {
+        certificates = ImmutableSet.copyOf(certificates);
+        seen = union(seen, group.members());
+    }
+
+    /** Returns the roster with which a generation starts. */
+    public static Roster first(Group group, Listing listing) {
+        long headStart = Math.max(0, group.generation() - Instant.now().getEpochSecond());
+        return new Roster(
+                Set.of(listing.certificate()), group, group.start(), Set.copyOf(listing.members()), headStart);
+    }
+
+    /** Tells whether both are of one catalog, in any generation. */
+    public boolean sharesCatalogWith(Roster other) {
+        return !Collections.disjoint(certificates, other.certificates)
+                || isUnmarkedPastOf(other)
+                || other.isUnmarkedPastOf(this);
+    }
+
+    /** Tells whether this has other members than an earlier roster of its generation. */
+    public boolean outdates(Roster other) {
+        return group.generation() == other.group.generation()
+                && since.compareTo(other.since) > 0
+                && !group.equals(other.group);
+    }
+
+    public boolean hasSeen(Peer node) {
+        return seen.stream().anyMatch(member -> member.name().equals(node.name()));
+    }
+
+    /** Returns the nodes of a connection file that were never members, as far as this roster knows. */
+    public List<Peer> strangers(Listing listing) {
+        return listing.members().stream().filter(node -> !hasSeen(node)).toList();
+    }
+
+    public List<Peer> formerMembers() {
+        return seen.stream().filter(node -> !group.contains(node)).toList();
+    }
+
+    public Roster changedTo(Group members, Position entry) {
+        return new Roster(certificates, members, entry, seen, headStart);
+    }
+
+    /** Returns a later roster, with all that this one remembers. */
+    public Roster followedBy(Roster later) {
+        return new Roster(
+                union(certificates, later.certificates),
+                later.group,
+                later.since,
+                union(seen, later.seen),
+                later.headStart);
+    }
+
+    public Roster having(Collection<Peer> formerMembers) {
+        return new Roster(certificates, group, since, union(seen, formerMembers), headStart);
+    }
+
+    /** Takes on the certificate of a connection file that names one of the members. */
+    public Roster claimedBy(Listing listing) {
+        return group.meets(listing.members())
+                ? new Roster(union(certificates, Set.of(listing.certificate())), group, since, seen, headStart)
+                : this;
+    }
+
+    /** A copy without a certificate is known by its members, and supersedes no copy of an earlier generation. */
+    private boolean isUnmarkedPastOf(Roster other) {
+        return certificates.isEmpty() && group.generation() <= other.group.generation() && group.meets(other.seen);
+    }
+
+    private static <T> Set<T> union(Collection<T> some, Collection<T> more) {
+        return ImmutableSet.<T>builder().addAll(some).addAll(more).build();
+    }
+}

@@ -1,0 +1,262 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.raft.Tuning;
+import org.reachline.transport.Peer;
+
+/** A log or a disk that names earlier members must neither serve, nor make the present ones give up their copies. */
+class OlderMembersTest {
+    private static final Tuning NO_SNAPSHOTS = new Tuning(TestGroup.QUICK.electionTimeout(), 64 << 20);
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstMemberDoesNotLeadOnTheStartOfTheLog(boolean restarts) throws Exception {
+        try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS, Survey::floor)) {
+            writeALongLog(group);
+            group.add("b");
+            group.put("job", "kept");
+            long whole = await(() -> group.standing("b")).last().index();
+            do {
+                group.network.heal();
+                group.stop("a");
+                group.wipe("a");
+                group.start("a");
+                awaitTrue(() -> group.standing("a").filter(Standing::holdsLog).isPresent());
+                group.network.isolate("b");
+            } while (await(() -> group.standing("a")).last().index() > whole - 10);
+            if (restarts) {
+                group.stop("a");
+                group.start("a");
+            }
+
+            group.assertNoLeadOn(List.of("a"));
+
+            group.network.heal();
+            assertThat(group.get("job")).isEqualTo("kept");
+            assertThat(CopyFiles.aside(group, "b")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aThirdMemberTakesALogThatStartsWithOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS, Survey::floor)) {
+            writeALongLog(group);
+
+            assertThat(group.add("b", "c")).hasSize(3);
+            assertThat(CopyFiles.aside(group, "c")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aLogThatIsCutBeforeTheOthersJoinedWaitsForThem() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1, NO_SNAPSHOTS, Survey::floor)) {
+            group.put("early", "rotten");
+            group.add("b", "c");
+            group.put("job", "kept");
+            group.stop(group.runningNames());
+            CopyFiles.damage(group, "a", "rotten");
+
+            group.start("a");
+            group.assertStalls();
+
+            group.start(List.of("b", "c"));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void olderDisksWaitForTheMembersOfTheConnectionFile(int older) throws Exception {
+        try (TestGroup group = new TestGroup(root, older)) {
+            List<Peer> members = growAndBringBackTheOlderDisks(group);
+            for (String name : group.names) {
+                group.start(name, members);
+            }
+            group.assertStalls();
+
+            assertTheNewMembersPrevail(group, members);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void olderDisksThatHaveElectedALeaderGiveWay(int older) throws Exception {
+        try (TestGroup group = new TestGroup(root, older)) {
+            List<Peer> members = growAndBringBackTheOlderDisks(group);
+            group.start(group.names);
+            group.put("job", "of a second catalog");
+
+            assertTheNewMembersPrevail(group, members);
+            assertThat(CopyFiles.aside(group, "a")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void anOlderDiskStopsServingForGoodAndIsNotRecoveredFrom() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            List<Peer> members = growAndBringBackTheOlderDisks(group);
+            group.start("a");
+            group.put("job", "of a second catalog");
+
+            group.start("new-0", members);
+            awaitTrue(() -> group.leads().isEmpty());
+            group.stop("new-0");
+            group.assertStalls();
+
+            group.start("new-0", members);
+            await(() -> group.standing("new-0"));
+            assertThat(group.admin(members).recover(List.of(), false).source()).contains(peer("new-0"));
+            assertThat(group.get("job")).isEqualTo("new");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOnlyMembersBackupGivesWayToASecondMember(boolean formedAgain) throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.add("b");
+            group.put("job", "new");
+            TestGroup.awaitClock(await(() -> group.standing("a")).term());
+            group.stop("a");
+            if (formedAgain) {
+                group.wipe("a");
+                CatalogMember.form(group.folder("a"), TestGroup.listing(group.peers()));
+            } else {
+                group.restore("a");
+            }
+
+            group.start("a");
+
+            awaitTrue(() -> group.member("a").members().size() == 2);
+            assertThat(group.get("job")).isEqualTo("new");
+            assertThat(CopyFiles.aside(group, "b")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aMemberThatMissedTwoReplacementsNeedsNoNewConnectionFile() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.replace("b", "d");
+            group.replace("c", "e");
+            group.stop(List.of("b", "c"));
+
+            group.start("a");
+
+            awaitTrue(() -> group.member("a").caughtUp());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoReplacedMembersAndAnEmptyDiskDoNotTakeOver(boolean hasNewFile) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "old");
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            group.replace("b", "d");
+            List<Peer> members = group.replace("c", "e");
+            group.put("job", "new");
+            group.awaitCaughtUp("d");
+            group.awaitCaughtUp("e");
+            group.stop(group.runningNames());
+            group.wipe("a");
+            group.wipe("b");
+
+            group.start("a", hasNewFile ? members : group.peers());
+            group.start(List.of("b", "c"));
+            if (hasNewFile) {
+                group.assertStalls();
+            } else {
+                group.put("job", "of a second catalog");
+            }
+
+            group.start(List.of("d", "e"));
+            awaitTrue(() -> !group.member("b").isMember() && !group.member("c").isMember());
+            assertThat(group.get("job")).isEqualTo("new");
+            assertThat(CopyFiles.aside(group, "d")).doesNotExist();
+            assertThat(CopyFiles.aside(group, "e")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aConnectionFileThatNamesDeadFormerMembersStallsNobody() throws Exception {
+        try (TestGroup group = new TestGroup(root, 2)) {
+            group.put("job", "kept");
+            group.replace("a", "c");
+            group.replace("b", "d");
+            group.awaitCaughtUp("c");
+            group.awaitCaughtUp("d");
+            group.stop(group.runningNames());
+            group.wipe("c");
+
+            group.start(List.of("c", "d"));
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    /** The log is sent in many pieces, of which the first names a single member. */
+    private static void writeALongLog(TestGroup group) {
+        for (int i = 0; i < 24; i++) {
+            group.put("filler", "x".repeat(700_000));
+        }
+    }
+
+    /** Leaves all stopped, and the first members a minority with disks from before the others joined. */
+    private static List<Peer> growAndBringBackTheOlderDisks(TestGroup group) throws IOException, InterruptedException {
+        group.put("job", "old");
+        group.stop(group.names);
+        for (String name : group.names) {
+            group.backUp(name);
+        }
+        group.start(group.names);
+        List<Peer> members = List.of();
+        for (int i = 0; i <= group.names.size(); i++) {
+            members = group.add("new-" + i);
+        }
+        group.put("job", "new");
+        group.awaitAllCaughtUp();
+        TestGroup.awaitClock(await(() -> group.standing("a")).term());
+        group.stop(group.runningNames());
+        for (String name : group.names) {
+            group.restore(name);
+        }
+        return members;
+    }
+
+    private static void assertTheNewMembersPrevail(TestGroup group, List<Peer> members) throws IOException {
+        List<String> added = members.stream()
+                .map(Peer::name)
+                .filter(name -> !group.names.contains(name))
+                .toList();
+        for (String name : added) {
+            group.start(name, members);
+        }
+        awaitTrue(() -> group.names.stream()
+                .allMatch(name -> group.member(name).members().equals(members)));
+        assertThat(group.get("job")).isEqualTo("new");
+        assertThat(added)
+                .allSatisfy(name -> assertThat(CopyFiles.aside(group, name)).doesNotExist());
+    }
+}

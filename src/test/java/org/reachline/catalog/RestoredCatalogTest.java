@@ -1,0 +1,96 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.transport.Peer;
+
+/** A restore cuts a history off, and no disk of that history may be merged with the one that follows. */
+class RestoredCatalogTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in its log", "in its snapshot", "with other members"})
+    void aDiskOfTheLostHistoryGetsThePresentOne(String lostWrites) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            backUp(group);
+            if (lostWrites.equals("with other members")) {
+                group.replace("c", "d");
+            }
+            for (int i = 0; i < 20; i++) {
+                group.put("lost", lostWrites.equals("in its snapshot") ? "x".repeat(20_000) : "x");
+            }
+            group.awaitCaughtUp("b");
+            long lostTerm = await(() -> group.standing("b")).last().term();
+            group.stop(group.runningNames());
+            group.backUp("b");
+            for (String name : List.of("b", "c", "d")) {
+                group.wipe(name);
+            }
+            group.restore("a");
+            TestGroup.awaitClock(lostTerm);
+            group.start(group.names);
+            for (int i = 0; i < 30; i++) {
+                group.put("job-" + i, "new");
+            }
+            assertThat(await(() -> group.standing(group.leader())).term()).isGreaterThan(lostTerm);
+            group.awaitAllCaughtUp();
+
+            group.stop("b");
+            group.restore("b");
+            group.start(List.of("b", "d"));
+            group.put("last", "new");
+            awaitTrue(() -> group.member("b").members().equals(group.peers()));
+            group.awaitCaughtUp("b");
+
+            goOnFromTheCopyOf(group, "b");
+            assertThat(group.get("lost")).isEqualTo("absent");
+            assertThat(group.get("job-0")).isEqualTo("new");
+        }
+    }
+
+    @Test
+    void aBackupFromBeforeOthersJoinedServesOnceTheyHaveAnswered() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            backUp(group);
+            List<Peer> members = group.add("b", "c");
+            group.stop(group.runningNames());
+            group.restore("a");
+            group.wipe("b");
+            group.wipe("c");
+
+            for (Peer member : members) {
+                group.start(member.name(), members);
+            }
+
+            assertThat(group.get("job")).isEqualTo("backed up");
+        }
+    }
+
+    private static void backUp(TestGroup group) throws IOException {
+        group.put("job", "backed up");
+        group.awaitAllCaughtUp();
+        group.stop(group.names);
+        group.backUp("a");
+        group.start(group.names);
+        group.leader();
+        group.awaitAllCaughtUp();
+    }
+
+    private static void goOnFromTheCopyOf(TestGroup group, String name) throws IOException {
+        group.stop(group.runningNames());
+        for (String other : group.except(name)) {
+            group.wipe(other);
+        }
+        group.start(group.names);
+    }
+}

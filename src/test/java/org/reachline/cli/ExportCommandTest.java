@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 
 class ExportCommandTest {
@@ -38,6 +41,15 @@ class ExportCommandTest {
                 .content()
                 .contains("number_399")
                 .doesNotContainPattern("[^\\\\\\n]{200}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"graph.aut", "graph.dot"})
+    void aModelWhoseOwnPropertyFailsIsExported(String file) throws IOException {
+        export(ExtremeModels.oven(3, 0) + "property p : oven.working leads to oven.done within 2", file)
+                .expect(0);
+
+        assertThat(outputs.resolve(file)).content().contains("wait 3, fire oven.finish");
     }
 
     @Test

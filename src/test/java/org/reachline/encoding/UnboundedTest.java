@@ -43,6 +43,17 @@ class UnboundedTest {
     }
 
     @Test
+    void growthAtTheEndOfALongWaitIsFoundBesideAnAnytimeTransition() {
+        Task task = Samples.task(Samples.net("""
+                place a = 1, open, heap  transition make : a[3600000, inf] -> a + heap
+                anytime transition door : a -> open  transition shut : open[5, inf] -> a"""));
+
+        assertThatThrownBy(() -> seekGrowth(task))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("place n.heap ");
+    }
+
+    @Test
     void aCounterAtTheEndOfAHugeLineIsFoundWithoutExploringIt() {
         String text = Samples.timedLine(9)
                 .replace("free = 1, busy", "free = 1, busy, made")

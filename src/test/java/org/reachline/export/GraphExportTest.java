@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
@@ -92,6 +95,37 @@ class GraphExportTest {
             }
             assertThat(Set.copyOf(numbered.values())).hasSize((int) states);
         }
+    }
+
+    @Test
+    void theEdgesOfOneStateAreWrittenBeforeAllAreFound() {
+        Model model = Models.parse(ExtremeModels.oven(2_000_000_000, 0));
+        OutputStream full = new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+                throw new IOException("the disk is full");
+            }
+        };
+
+        assertThatThrownBy(() -> new GraphExport(model, Marks.NONE, 2, new MemoryPool(1 << 26), _ -> {})
+                        .write(BigInteger.valueOf(3), BigInteger.valueOf(2_000_000_004), GraphExport.Format.AUT, full))
+                .hasMessage("the disk is full");
+    }
+
+    @Test
+    void aStateWithMoreEdgesThanABlockHasThemAllInOrder() throws IOException {
+        List<String> lines = export(Models.parse(ExtremeModels.oven(150_000, 0)), 2, 3, null)
+                .lines()
+                .toList();
+
+        assertThat(lines)
+                .hasSize(150_005)
+                .startsWith("des (0, 150004, 3)", "(0, \"wait 1, fire oven.start\", 1)")
+                .endsWith("(2, \"wait 1, fire oven.clear\", 0)");
+        assertThat(lines.subList(2, 150_002))
+                .isEqualTo(IntStream.range(0, 150_000)
+                        .mapToObj("(1, \"wait %d, fire oven.abort\", 2)"::formatted)
+                        .toList());
     }
 
     @Test

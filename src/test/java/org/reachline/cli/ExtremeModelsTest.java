@@ -1,0 +1,101 @@
+package org.reachline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.report.Json;
+import org.reachline.testing.ExtremeModels;
+
+/** A model of a few states gets its verdict and its traces, however many edges, goals or parentheses it has. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ExtremeModelsTest {
+    private static final String TWO_TIMERS = """
+            module Oven { place working = 1, cooling, done, shift = 1, over
+              anytime transition abort : working -> cooling
+              transition cool : cooling[500000000, inf] -> done
+              transition end : shift[2000000000, inf] -> over }
+            configuration C { instance oven : Oven }  allow deadlock in C  allow no_standstill
+            """;
+
+    @TempDir
+    Path folder;
+
+    static Stream<Arguments> failingProperties() {
+        SplittableRandom random = new SplittableRandom(31);
+        Supplier<String> oven = () -> ExtremeModels.oven(random.nextInt(1 << 29, 1 << 30), random.nextInt(300));
+        Supplier<String> sensors = () -> ExtremeModels.sensors(random.nextInt(36, 60));
+        return Stream.of(
+                failing("explore", oven.get(), "oven.working leads to oven.done within 1000", 2),
+                failing("auto", oven.get(), "oven.working leads to oven.done within 1000", 2),
+                failing("explore", oven.get(), "AX AX oven.idle", 2),
+                failing("explore", oven.get() + "allow no_standstill", "AG AF (oven.idle and oven.done)", 3),
+                failing("explore", TWO_TIMERS, "AX not (oven.cooling and EX (oven.over and oven.cooling))", 2),
+                failing("compose", sensors.get(), "live door", 0),
+                failing("compose", sensors.get(), "AG not gate.stuck", 3),
+                failing("compose", sensors.get(), "gate.open leads to gate.stuck within 2", 3),
+                failing("compose", sensors.get(), "gate.open leads to door.open", 4),
+                failing("compose", sensors.get() + "firing concurrent", "AX AX AX gate.open", 3),
+                failing("auto", sensors.get(), "AG not gate.stuck", 3),
+                failing("explore", ExtremeModels.timedBroadcast(1_000), "AG v7.a", 1));
+    }
+
+    private static Arguments failing(String method, String model, String property, int entries) {
+        return Arguments.argumentSet(method + ": " + property, method, model + "\nproperty p : " + property, entries);
+    }
+
+    @ParameterizedTest
+    @MethodSource("failingProperties")
+    void aFailingPropertyHasATraceThatReplays(String method, String text, int entries) throws IOException {
+        Result.Complete result = check(text, method);
+
+        assertThat(result.failedProperties()).singleElement().satisfies(failure -> {
+            assertThat(failure.counterexample().traceLeftOut()).isNull();
+            assertThat(failure.counterexample().trace()).hasSize(entries);
+        });
+        Path trace = Files.write(
+                folder.resolve("trace.json"),
+                Json.write(result.failedProperties().getFirst().counterexample()).getBytes(UTF_8));
+        assertThat(Run.of("replay", folder.resolve("model.tnces"), trace).out()).doesNotContain("does not");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"explore", "compose"})
+    void eachInvariantBehindOneWideStepIsViolatedAndTheTracesThatFitAreGiven(String method) throws IOException {
+        Result.Complete result = check(ExtremeModels.emergencyStop(4_000), method);
+
+        assertThat(result.counterexamples()).hasSize(4_000);
+        assertThat(result.counterexamples())
+                .filteredOn(found -> found.traceLeftOut() == null)
+                .hasSizeBetween(400, 450)
+                .allSatisfy(found -> assertThat(found.trace().getFirst().fire()).hasSize(4_001));
+    }
+
+    @Test
+    void eachOfManyFailuresNamesItsLikelyCause() throws IOException {
+        assertThat(check(ExtremeModels.stoppedStations(1_000), "auto").failedProperties())
+                .hasSize(1_000)
+                .allSatisfy(failure -> assertThat(failure.message()).contains("Likely cause"));
+    }
+
+    private Result.Complete check(String text, String method) throws IOException {
+        Path model = Files.writeString(folder.resolve("model.tnces"), text);
+        Run run = Run.of(
+                "check", model, "--json", "--method", method, "--data", folder.resolve("data"), "--threads", 2, "--memory", "512m");
+        assertThat(run.exitCode()).as(run.err()).isEqualTo(1);
+        return (Result.Complete) run.results().getFirst();
+    }
+}

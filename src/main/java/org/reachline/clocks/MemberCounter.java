@@ -9,9 +9,12 @@ import static org.reachline.clocks.Sets.child;
 import static org.reachline.clocks.Sets.end;
 
 import java.util.List;
+import org.reachline.concurrent.Interruption;
 
 /** Counts as {@link MomentCounter} does, but member by member, in a time that does not depend on the waits. */
 final class MemberCounter {
+    private static final int VALUES_PER_POLL = 64;
+
     private MemberCounter() {}
 
     /** Counts the waits from {@code shortest} to {@code longest}. The set is not empty. */
@@ -26,6 +29,9 @@ final class MemberCounter {
         for (int index = first(address), limit = limit(words, address); index < limit; index++) {
             long entry = words[index];
             for (; child(entry) != EMPTY && value < end(entry); value++) {
+                if (value % VALUES_PER_POLL == VALUES_PER_POLL - 1) {
+                    Interruption.poll();
+                }
                 total = Math.addExact(total, countBelow(store, value, child(entry), query, shortest, longest));
             }
             value = end(entry);

@@ -11,6 +11,7 @@ import static org.reachline.clocks.Sets.end;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.reachline.concurrent.Interruption;
 import org.reachline.task.MemoryAccount;
 
 /**
@@ -22,6 +23,7 @@ import org.reachline.task.MemoryAccount;
  */
 final class MomentCounter {
     private static final int BLOCK = 64;
+    private static final int BLOCKS_PER_POLL = 64;
     private static final int MOST_POOL_WORDS = 1 << 17;
     private static final int WORDS_PER_ROW = 16;
 
@@ -42,6 +44,7 @@ final class MomentCounter {
 
     private int poolEnd = BLOCK;
     private long blockStart;
+    private int blocks;
     /** The work of the present count. Once it exceeds the set's size, the later waits are counted by members. */
     private long runs;
 
@@ -74,6 +77,9 @@ final class MomentCounter {
         long size = store.size(set);
         runs = 0;
         for (blockStart = waits.low(); set != EMPTY && blockStart <= waits.high() && blockStart < INFINITY; ) {
+            if (++blocks % BLOCKS_PER_POLL == 0) {
+                Interruption.poll();
+            }
             if (runs > size) {
                 return Math.addExact(total, MemberCounter.count(store, set, query, blockStart, waits.high()));
             }

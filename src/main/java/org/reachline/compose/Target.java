@@ -3,23 +3,30 @@ package org.reachline.compose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.task.Goal;
 
 /** A goal, and the way to select the moments that meet it from a set. */
 record Target(Goal goal, IntUnaryOperator select) {
+    /** An invariant's filter has a relation for each level above its places. They are kept only if they are this few. */
+    private static final long MOST_KEPT_RELATIONS = 200_000;
+
     /** Returns all goals of a configuration, reachable or not. */
     static List<Target> all(SymbolicTask task, Mode mode) {
         List<Target> targets = new ArrayList<>();
         targets.add(new Target(new Goal(Goal.Kind.DEADLOCK, mode.index(), 0), moments -> dead(task, mode, moments)));
         List<Invariant> invariants = mode.configuration().invariants();
+        boolean keepsFilters = (long) invariants.size() * mode.layout().levels().size() <= MOST_KEPT_RELATIONS;
         for (int index = 0; index < invariants.size(); index++) {
-            Relation broken =
-                    mode.filters().of(new Formula.Not(invariants.get(index).formula()));
+            Formula broken = new Formula.Not(invariants.get(index).formula());
             targets.add(new Target(
-                    new Goal(Goal.Kind.INVARIANT, mode.index(), index), moments -> task.images.image(moments, broken)));
+                    new Goal(Goal.Kind.INVARIANT, mode.index(), index),
+                    moments -> keepsFilters
+                            ? task.images.image(moments, mode.filters().of(broken))
+                            : filterOnce(task, mode, moments, broken)));
         }
         for (Passage passage : task.leaving(mode)) {
             if (passage.carry().isEmpty()) {
@@ -29,6 +36,12 @@ record Target(Goal goal, IntUnaryOperator select) {
             }
         }
         return targets;
+    }
+
+    private static int filterOnce(SymbolicTask task, Mode mode, int moments, Formula formula) {
+        try (Relations scratch = new Relations(task.forest)) {
+            return task.images.image(moments, new FormulaFilters(mode.layout(), scratch).of(formula));
+        }
     }
 
     private static int dead(SymbolicTask task, Mode mode, int moments) {

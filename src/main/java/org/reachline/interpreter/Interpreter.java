@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -134,8 +135,19 @@ public final class Interpreter {
             }
         }
         List<Move> found = new ArrayList<>();
-        anyEdge(source, Waits.among(waits), edge -> edge.target().equals(target) && found.add(edge.move()));
+        Predicate<Edge> wanted = edge -> edge.target().equals(target) && found.add(edge.move());
+        long lastMoment = lastMoment(source);
+        if (source.configuration() != target.configuration()
+                || !anyStep(source, starter -> mayLeadTo(starter, target), Waits.among(waits), lastMoment, wanted)) {
+            anySwitch(source, Waits.among(waits), lastMoment, wanted);
+        }
         return found.stream().findFirst();
+    }
+
+    /** After a step, the tokens that it has put are still there. */
+    private boolean mayLeadTo(int transition, State target) {
+        return net(target).transition(transition).puts().stream()
+                .allMatch(put -> target.marking()[put.place()] >= put.weight());
     }
 
     /**
@@ -290,16 +302,16 @@ public final class Interpreter {
 
     private boolean anyEdge(State state, Waits waits, Predicate<Edge> wanted) {
         long lastMoment = lastMoment(state);
-        return anyStep(state, waits, lastMoment, wanted) || anySwitch(state, waits, lastMoment, wanted);
+        return anyStep(state, _ -> true, waits, lastMoment, wanted) || anySwitch(state, waits, lastMoment, wanted);
     }
 
-    private boolean anyStep(State state, Waits waits, long longestWait, Predicate<Edge> wanted) {
+    private boolean anyStep(State state, IntPredicate mayStart, Waits waits, long longestWait, Predicate<Edge> wanted) {
         Net net = net(state);
         List<Integer> candidates = new ArrayList<>();
         List<Window> windows = new ArrayList<>();
         for (int transition : net.spontaneous()) {
             Window window = Window.of(net, transition, state);
-            if (window.opens() <= longestWait) {
+            if (window.opens() <= longestWait && mayStart.test(transition)) {
                 candidates.add(transition);
                 windows.add(window);
             }

@@ -1,5 +1,6 @@
 package org.reachline.markings;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +17,9 @@ final class MarkingRows {
 
     private static final int DIGIT_BITS = 11;
     private static final int DIGITS = 1 << DIGIT_BITS;
+    /** A radix sort moves every column for every digit, so its time grows with the square of their number. */
+    private static final int MOST_RADIX_COLUMNS = 32;
+
     private static final int FIRST_CAPACITY = 16;
     private static final int EDGES_PER_CHARGE = 1 << 12;
 
@@ -59,7 +63,11 @@ final class MarkingRows {
 
     /** Makes the diagram, and gives back the rows' memory. */
     MarkingDiagram finish(int configuration, MarkingDiagram.Kind kind) {
-        sort();
+        if (columns.length <= MOST_RADIX_COLUMNS) {
+            sort();
+        } else {
+            it.unimi.dsi.fastutil.Arrays.quickSort(0, size, this::compare, this::swap);
+        }
         DiagramWriter writer =
                 new DiagramWriter(Arrays.stream(levels).map(PackedField::group).toList());
         try (MemoryAccount nodes = memory.newAccount()) {
@@ -97,6 +105,20 @@ final class MarkingRows {
             }
         }
         memory.free(spare);
+    }
+
+    private int compare(int row, int other) {
+        int word = 0;
+        while (word < usedBits.length - 1 && columns[word][row] == columns[word][other]) {
+            word++;
+        }
+        return Long.compareUnsigned(columns[word][row], columns[word][other]);
+    }
+
+    private void swap(int row, int other) {
+        for (long[] column : columns) {
+            LongArrays.swap(column, row, other);
+        }
     }
 
     private int[] startsOfDigits(long[] keys, int shift) {

@@ -12,7 +12,7 @@ import org.reachline.model.Transition.Take;
  * forced transitions once. One thread uses it at a time.
  */
 final class StepBuilder {
-    private static final int DECISIONS_PER_POLL = 256;
+    private static final int DECISIONS_PER_POLL = 16;
 
     private final Net net;
     private final int[] members;
@@ -132,9 +132,6 @@ final class StepBuilder {
 
     /** Decides the candidates from an index on. Leaving one out is tried only if later ones could crowd it out. */
     private boolean decide(int from, Completion visitor) {
-        if (++decisions % DECISIONS_PER_POLL == 0) {
-            Interruption.poll();
-        }
         int sizeBefore = size;
         boolean more = true;
         int index = from;
@@ -145,6 +142,9 @@ final class StepBuilder {
                 more = !isContested(transition) || decide(index + 1, visitor);
                 push(transition);
             }
+        }
+        if (++decisions % DECISIONS_PER_POLL == 0) {
+            Interruption.poll();
         }
         if (more && isMaximal(from)) {
             more = visitor.accept(members, size);

@@ -1,5 +1,9 @@
 package org.reachline.semantics;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -24,6 +28,10 @@ public final class StepRelation {
     private int dividedPlace = NO_PLACE;
 
     private long dividingValue;
+    /** Whether no moment of interest is left within the guard. */
+    private boolean barren;
+
+    private @Nullable Visitor visitor;
 
     /** Receives guarded steps. The guard and the array are reused afterwards. */
     public interface Visitor {
@@ -51,6 +59,7 @@ public final class StepRelation {
 
     /** Visits the steps that start with some enabled transitions. There are none if those compete for tokens. */
     public void visitSteps(int[] start, Visitor visitor) {
+        this.visitor = visitor;
         int pushed = 0;
         for (; pushed < start.length && builder.hasTokensFor(start[pushed]); pushed++) {
             builder.push(start[pushed]);
@@ -58,66 +67,80 @@ public final class StepRelation {
         if (pushed == start.length) {
             guard.restrictTo(net, start);
             known.restrictTo(net, start);
-            complete(visitor);
+            complete();
         }
         for (; pushed > 0; pushed--) {
             builder.pop();
         }
     }
 
-    private void complete(Visitor visitor) {
+    private void complete() {
+        int knownSize = known.size();
         dividedPlace = NO_PLACE;
-        builder.complete((transitions, count) -> completed(transitions, count, visitor));
+        barren = false;
+        builder.complete(this::completed);
         int place = dividedPlace;
         long value = dividingValue;
         if (place != NO_PLACE) {
-            boolean below = wants(place, 0, value - 1, visitor);
-            boolean above = wants(place, value, Long.MAX_VALUE, visitor);
-            if (below) {
-                completeWithin(place, 0, value - 1, above, visitor);
-            }
-            if (above) {
-                completeWithin(place, value, Long.MAX_VALUE, below, visitor);
-            }
+            completeWithin(place, 0, value - 1);
+            completeWithin(place, value, Long.MAX_VALUE);
         }
+        known.truncate(knownSize);
     }
 
-    private boolean wants(int place, long low, long high, Visitor visitor) {
+    private void completeWithin(int place, long low, long high) {
         guard.push(place, low, high);
-        boolean wanted = visitor.wants(guard);
-        guard.truncate(guard.size() - 1);
-        return wanted;
-    }
-
-    private void completeWithin(int place, long low, long high, boolean guarded, Visitor visitor) {
-        int guardSize = guard.size();
-        if (guarded) {
-            guard.push(place, low, high);
-        }
         known.push(place, low, high);
-        complete(visitor);
+        complete();
         known.truncate(known.size() - 1);
-        guard.truncate(guardSize);
+        guard.truncate(guard.size() - 1);
     }
 
-    private boolean completed(int[] transitions, int count, Visitor visitor) {
-        if (dividedPlace == NO_PLACE) {
-            visitor.step(guard, transitions, count);
+    private boolean completed(int[] transitions, int count) {
+        if (isDecided()) {
+            requireNonNull(visitor).step(guard, transitions, count);
         }
-        return dividedPlace == NO_PLACE;
+        return isDecided();
+    }
+
+    private boolean isDecided() {
+        return dividedPlace == NO_PLACE && !barren;
     }
 
     /** The answer does not matter if the guard leaves it open, since the start is then completed again. */
     private boolean inWindow(Take take) {
-        long least = known.least(take.place());
-        long greatest = known.greatest(take.place());
-        if (greatest < take.earliest() || least > take.latest()) {
-            return false;
+        while (isDecided()) {
+            long least = known.least(take.place());
+            long greatest = known.greatest(take.place());
+            if (greatest < take.earliest() || least > take.latest()) {
+                return false;
+            }
+            if (least >= take.earliest() && greatest <= take.latest()) {
+                return true;
+            }
+            divide(take.place(), least < take.earliest() ? take.earliest() : take.latest() + 1);
         }
-        if (dividedPlace == NO_PLACE && (least < take.earliest() || greatest > take.latest())) {
-            dividedPlace = take.place();
-            dividingValue = least < take.earliest() ? take.earliest() : take.latest() + 1;
+        return false;
+    }
+
+    private void divide(int place, long value) {
+        Interruption.poll();
+        boolean below = wants(place, 0, value - 1);
+        boolean above = wants(place, value, Long.MAX_VALUE);
+        if (below && above) {
+            dividedPlace = place;
+            dividingValue = value;
+        } else if (below || above) {
+            known.push(place, below ? 0 : value, below ? value - 1 : Long.MAX_VALUE);
+        } else {
+            barren = true;
         }
-        return dividedPlace == NO_PLACE;
+    }
+
+    private boolean wants(int place, long low, long high) {
+        guard.push(place, low, high);
+        boolean wanted = requireNonNull(visitor).wants(guard);
+        guard.truncate(guard.size() - 1);
+        return wanted;
     }
 }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
@@ -60,6 +61,7 @@ final class ActionSearch {
         if (++decisions > MAX_DECISIONS) {
             throw new SpaceLimitException("a component has too many moves in one state");
         }
+        Interruption.poll();
         for (int next = position; next < candidates.size(); next++) {
             LocalTransition transition = net.transitions().get(candidates.get(next));
             boolean barred =

@@ -19,6 +19,8 @@ import org.reachline.model.Transition;
  */
 public final class GrowingSpace {
     private static final int[] NO_MOVES = {};
+    /** The heap that states may take before the caller hears of them, and can account for it. */
+    private static final long MOST_UNCOUNTED_BYTES = 64 << 20;
 
     private final LocalNet net;
     private final List<Integer> driversFirst;
@@ -82,6 +84,9 @@ public final class GrowingSpace {
             }
         }
         List<Action> found = new ActionSearch(net, state, candidates).actions();
+        if (areTooLarge(found.size())) {
+            throw new SpaceLimitException("a component has too many moves in one state");
+        }
         int[] moves = new int[2 * found.size()];
         for (int index = 0; index < found.size(); index++) {
             moves[2 * index] = intern(found.get(index), actions, actionNumbers);
@@ -126,11 +131,15 @@ public final class GrowingSpace {
             moves.add(Ints.concat(steps(number, all), tick(number)));
             moveCount += moves.getLast().length / 2;
             progress.accept(moves.getLast().length / 2);
-            if (states.size() > maxStates || moveCount > maxMoves) {
+            if (states.size() > maxStates || moveCount > maxMoves || areTooLarge(states.size())) {
                 throw new SpaceLimitException("a component is too large alone");
             }
         }
         return new Space(List.copyOf(states), List.copyOf(actions), List.copyOf(moves));
+    }
+
+    private boolean areTooLarge(int count) {
+        return count * State.heapBytes(states.getFirst().marking().length) > MOST_UNCOUNTED_BYTES;
     }
 
     private int[] stored(int number, Predicate<Action> wanted) {

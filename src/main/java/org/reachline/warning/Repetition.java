@@ -3,12 +3,15 @@ package org.reachline.warning;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Transition;
 
 /** What the structure of a net alone says about which of its transitions can fire for ever, among finitely many states. */
 public final class Repetition {
     /** Stopping early leaves more transitions in doubt, which is safe. */
     private static final int MOST_ROUNDS = 64;
+
+    private static final int USUAL_ROUNDS = 4;
 
     private final List<Transition> transitions;
     private final BitSet repeatable;
@@ -22,16 +25,19 @@ public final class Repetition {
     public static BitSet among(List<Transition> transitions, IntPredicate candidate) {
         BitSet all = new BitSet();
         all.set(0, transitions.size());
-        return among(transitions, all, candidate);
+        return among(transitions, all, candidate, () -> {});
     }
 
-    /** Likewise, where all the candidates are among some transitions. */
-    static BitSet among(List<Transition> transitions, BitSet some, IntPredicate candidate) {
+    /** Likewise, where all the candidates are among some transitions. It tells of each round past the usual few. */
+    static BitSet among(List<Transition> transitions, BitSet some, IntPredicate candidate, Runnable onExtraRound) {
         Repetition repetition = new Repetition(transitions, new BitSet());
         some.stream().filter(candidate).forEach(repetition.repeatable::set);
         int rounds = 0;
         while (rounds < MOST_ROUNDS && repetition.dropUnbalanced()) {
-            rounds++;
+            Interruption.poll();
+            if (++rounds > USUAL_ROUNDS) {
+                onExtraRound.run();
+            }
         }
         return repetition.repeatable;
     }

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
@@ -169,11 +170,14 @@ public final class TimeLockProof {
 
     /** Keeps what can repeat in one of some cases, which between them cover every loop. */
     private void split(List<Predicate<Transition>> cases) {
+        Interruption.poll();
         work += (long) cases.size() * loop.cardinality();
         if (work < MOST_WORK) {
             BitSet kept = new BitSet();
-            cases.forEach(
-                    fits -> kept.or(Repetition.among(transitions, loop, index -> fits.test(transitions.get(index)))));
+            for (Predicate<Transition> fits : cases) {
+                kept.or(work >= MOST_WORK ? loop : Repetition.among(
+                        transitions, loop, index -> fits.test(transitions.get(index)), () -> work += loop.cardinality()));
+            }
             loop = kept;
         }
     }

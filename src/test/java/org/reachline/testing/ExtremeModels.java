@@ -66,11 +66,21 @@ public final class ExtremeModels {
     /** No station is wired to the belt, so the property of each fails. */
     public static String stoppedStations(int count) {
         return """
-                module Belt { place a = 1  transition step : a[1, 60] -> a }
+                module Belt { place a = 1  transition step : a[1, 9] -> a }
                 module Station { input event go  place idle = 1  transition work : idle -> idle on go }
                 configuration C { instance belt : Belt  %s }
                 %s
                 """.formatted(repeat(count, "instance s# : Station"), repeat(count, "property works# : live s#"));
+    }
+
+    /** One step fires all the transitions, each of which drives the next. The invariant is violated. */
+    public static String chain(int length) {
+        return """
+                module M { place a = 1, never  transition t0 : a[1, inf] -> a  %s }
+                configuration C { instance m : M  invariant i : m.never }
+                """.formatted(IntStream.range(0, length)
+                .mapToObj(link -> "place p%1$d = 1  transition t%2$d : p%1$d -> p%1$d on t%1$d".formatted(link, link + 1))
+                .collect(Collectors.joining("\n")));
     }
 
     /** Repeats a line, with each number from 0 in place of its {@code #}. */

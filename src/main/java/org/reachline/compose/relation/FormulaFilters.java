@@ -44,6 +44,9 @@ public final class FormulaFilters {
             int[] locals = IntStream.range(0, owner.places().size())
                     .filter(local -> mentioned.contains(owner.places().get(local)))
                     .toArray();
+            if (locals.length == 0 && !mentioned.isEmpty()) {
+                return relations.of(value -> Arc.to(value, at(level + 1, formula)));
+            }
             Map<Map<Integer, Integer>, Optional<Relation>> byTokens = new HashMap<>();
             return relations.of(value -> {
                 Map<Integer, Integer> tokens = new HashMap<>();

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * of work, so that tests can shrink them.
  */
 final class DepthScout implements Scout {
+    /** A leg of a larger net would hold up the coordinator for seconds, since each step reads all of it. */
+    private static final int MOST_PLACES_AND_TRANSITIONS = 20_000;
+
     private static final int WORK_PER_LEG_STEP = 4;
 
     /** The moves of these legs choose the regions. */
@@ -75,10 +78,15 @@ final class DepthScout implements Scout {
     @Override
     public boolean advance() {
         try {
-            return takeNextStep();
+            return isSmallEnough() && takeNextStep();
         } catch (NoVerdictException | OutgrownException leftToTheSearch) {
             return false;
         }
+    }
+
+    private boolean isSmallEnough() {
+        return codec.nets().task().model().configurations().stream()
+                .allMatch(net -> net.places().size() + net.transitions().size() <= MOST_PLACES_AND_TRANSITIONS);
     }
 
     private boolean takeNextStep() {

@@ -1,6 +1,7 @@
 package org.reachline.canonical;
 
 import java.util.Arrays;
+import org.reachline.concurrent.Interruption;
 
 /**
  * Colour refinement: splits cells until the vertices of each have alike edges into every cell. Which cells arise, and
@@ -64,6 +65,7 @@ final class Refiner {
     }
 
     private void settle(Partition partition) {
+        Interruption.poll();
         splitMarked(partition);
         while (splitterCount > 0) {
             int cell = splitters[--splitterCount];

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.reachline.concurrent.Interruption;
 import org.reachline.store.NumberWriter;
 
 /** Builds one {@link MarkingDiagram} from the bottom up, with equal nodes once. Not thread-safe. */
@@ -149,6 +150,7 @@ public final class DiagramWriter {
             }
             out.writeList(group.places()).write(numbers.size());
             for (int value : numbers.keySet().toIntArray()) {
+                Interruption.poll();
                 for (long tokens : group.tokens().apply(value)) {
                     out.write(tokens);
                 }

@@ -169,9 +169,10 @@ final class MarkingRows {
         int low = 0;
         int end = 0;
         for (PackedField field : fields.stream()
+                .filter(field -> field.width() > 0)
                 .sorted(Comparator.comparingInt(PackedField::bit))
                 .toList()) {
-            if (field.width() > 0 && field.bit() >= end) {
+            if (field.bit() >= end) {
                 if (end == low) {
                     low = field.bit();
                 } else if (field.bit() / Long.SIZE != low / Long.SIZE
@@ -187,6 +188,12 @@ final class MarkingRows {
         levels.add(join(joined, low, end));
         levels.sort(Comparator.<PackedField>comparingInt(field -> field.bit() / Long.SIZE)
                 .thenComparingInt(field -> -field.bit()));
+        List<PackedField> constant =
+                fields.stream().filter(field -> field.width() == 0).toList();
+        if (!constant.isEmpty()) {
+            // A level's tokens are written for each of its values, so idle places must not share that of a counter.
+            levels.addFirst(join(constant, 0, 0));
+        }
         return levels.toArray(PackedField[]::new);
     }
 

@@ -175,8 +175,14 @@ public final class TimeLockProof {
         if (work < MOST_WORK) {
             BitSet kept = new BitSet();
             for (Predicate<Transition> fits : cases) {
-                kept.or(work >= MOST_WORK ? loop : Repetition.among(
-                        transitions, loop, index -> fits.test(transitions.get(index)), () -> work += loop.cardinality()));
+                kept.or(
+                        work >= MOST_WORK
+                                ? loop
+                                : Repetition.among(
+                                        transitions,
+                                        loop,
+                                        index -> fits.test(transitions.get(index)),
+                                        () -> work += loop.cardinality()));
             }
             loop = kept;
         }

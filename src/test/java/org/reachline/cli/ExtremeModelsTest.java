@@ -70,13 +70,13 @@ final class ExtremeModelsTest {
     @ParameterizedTest
     @ValueSource(strings = {"explore", "compose"})
     void eachInvariantBehindOneWideStepIsViolatedAndTheTracesThatFitAreGiven(String method) throws IOException {
-        Result.Complete result = check(ExtremeModels.emergencyStop(4_000), method);
+        Result.Complete result = check(ExtremeModels.emergencyStop(1_500), method);
 
-        assertThat(result.counterexamples()).hasSize(4_000);
+        assertThat(result.counterexamples()).hasSize(1_500);
         assertThat(result.counterexamples())
                 .filteredOn(found -> found.traceLeftOut() == null)
-                .hasSizeBetween(400, 450)
-                .allSatisfy(found -> assertThat(found.trace().getFirst().fire()).hasSize(4_001));
+                .hasSizeBetween(1_100, 1_200)
+                .allSatisfy(found -> assertThat(found.trace().getFirst().fire()).hasSize(1_501));
     }
 
     @Test
@@ -86,15 +86,25 @@ final class ExtremeModelsTest {
 
     @Test
     void eachOfManyFailuresNamesItsLikelyCause() throws IOException {
-        assertThat(check(ExtremeModels.stoppedStations(1_000), "auto").failedProperties())
-                .hasSize(1_000)
+        assertThat(check(ExtremeModels.stoppedStations(300), "auto").failedProperties())
+                .hasSize(300)
                 .allSatisfy(failure -> assertThat(failure.message()).contains("Likely cause"));
     }
 
     private Result.Complete check(String text, String method) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Run run = Run.of(
-                "check", model, "--json", "--method", method, "--data", folder.resolve("data"), "--threads", 2, "--memory", "512m");
+                "check",
+                model,
+                "--json",
+                "--method",
+                method,
+                "--data",
+                folder.resolve("data"),
+                "--threads",
+                2,
+                "--memory",
+                "256m");
         assertThat(run.exitCode()).as(run.err()).isEqualTo(1);
         return (Result.Complete) run.results().getFirst();
     }

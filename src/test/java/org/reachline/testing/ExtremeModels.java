@@ -79,7 +79,8 @@ public final class ExtremeModels {
                 module M { place a = 1, never  transition t0 : a[1, inf] -> a  %s }
                 configuration C { instance m : M  invariant i : m.never }
                 """.formatted(IntStream.range(0, length)
-                .mapToObj(link -> "place p%1$d = 1  transition t%2$d : p%1$d -> p%1$d on t%1$d".formatted(link, link + 1))
+                .mapToObj(
+                        link -> "place p%1$d = 1  transition t%2$d : p%1$d -> p%1$d on t%1$d".formatted(link, link + 1))
                 .collect(Collectors.joining("\n")));
     }
 

@@ -270,12 +270,16 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
-        Composition composition = composer.compose(task, budget, known);
-        // The job confirms a time lock itself, and keeps the verdict if that is too hard for the interpreter.
+    /** The job confirms a time lock itself, and keeps the verdict if that is too hard for the interpreter. */
+    private static Composition verified(Task task, Composition composition) {
         composition.outcome().witnesses().stream()
                 .filter(witness -> witness.goal().kind() != Goal.Kind.TIME_LOCK)
                 .forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
+        return composition;
+    }
+
+    private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
+        Composition composition = run.unlessCancelled(() -> verified(task, composer.compose(task, budget, known)));
         run.composed(composition.graph());
         Set<Integer> restored = composition.graph().restored();
         Work work = composition.outcome().work().plus(new Work(0, 0, 0, restored.size(), 0, 0));

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.concurrent.Interruption;
 
 /**
  * Numbers the markings that the places of one {@link Component} can have, whatever the rest of the model does. It gives
@@ -34,6 +35,7 @@ final class LocalStates {
             add(net.declared().stream().mapToInt(tokens -> tokens).toArray());
         }
         for (int next = 0; next < states.size() && isComplete(); next++) {
+            Interruption.poll();
             for (LocalNet net : nets) {
                 addSuccessors(net, states.get(next));
             }

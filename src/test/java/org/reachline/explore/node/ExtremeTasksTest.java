@@ -24,6 +24,7 @@ import org.reachline.model.Property;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.Models;
@@ -50,7 +51,8 @@ final class ExtremeTasksTest {
 
     @Test
     void theDeepestFormulaReachesTheOtherNodes() {
-        Verdict verdict = start(ExtremeModels.deepFormula(97)).outcome().join().verdicts().getFirst();
+        Verdict verdict =
+                start(ExtremeModels.deepFormula(97)).outcome().join().verdicts().getFirst();
 
         assertThat(verdict.holds()).isFalse();
         assertThat(verdict.trace().moves()).hasSize(1);
@@ -60,7 +62,11 @@ final class ExtremeTasksTest {
     void theEdgesOfALongWaitAreLookedUpInSmallMessages() {
         String property = "property p : oven.working leads to oven.done within 5";
 
-        Verdict verdict = start(ExtremeModels.oven(20_000, 300) + property).outcome().join().verdicts().getFirst();
+        Verdict verdict = start(ExtremeModels.oven(20_000, 300) + property)
+                .outcome()
+                .join()
+                .verdicts()
+                .getFirst();
 
         assertThat(verdict.trace().moves()).extracting(Move::delay).containsExactly(1L, 20_000L);
         assertThat(largestMessage.get()).isLessThan(4 << 20);
@@ -68,7 +74,11 @@ final class ExtremeTasksTest {
 
     @Test
     void manyGoalsOfALargeNetAreReportedInSmallMessages() {
-        assertThat(start(ExtremeModels.emergencyStop(2_500)).outcome().join().witnesses()).hasSize(2_500);
+        List<Witness> witnesses =
+                start(ExtremeModels.emergencyStop(2_500)).outcome().join().witnesses();
+
+        assertThat(witnesses).hasSize(2_500);
+        assertThat(witnesses).filteredOn(witness -> !witness.traceLeftOut()).hasSizeBetween(2_000, 2_200);
         assertThat(largestMessage.get()).isLessThan(4 << 20);
     }
 

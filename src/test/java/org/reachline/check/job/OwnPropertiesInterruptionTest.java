@@ -1,0 +1,34 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.PropertyResult;
+import org.reachline.concurrent.Interruption;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.Models;
+
+final class OwnPropertiesInterruptionTest {
+    @Test
+    void anInterruptionCostsTheTracesAndCausesButNoVerdict() {
+        ParsedModel parsed = ModelReader.parse(Models.sources(ExtremeModels.stoppedStations(3)));
+        Verdict failing =
+                new Verdict(false, null, new Verdict.Trace(List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
+        Supplier<List<PropertyResult>> worded = () -> OwnProperties.of(parsed, Collections.nCopies(3, failing));
+
+        assertThat(worded.get())
+                .allSatisfy(result -> assertThat(result.message()).contains("Likely cause"));
+        assertThat(Interruption.call(() -> true, worded)).hasSize(3).allSatisfy(result -> {
+            assertThat(result.holds()).isFalse();
+            assertThat(result.message()).doesNotContain("Likely cause");
+            assertThat(result.counterexample().traceLeftOut()).isNotNull();
+        });
+    }
+}

@@ -95,12 +95,17 @@ public record Against(
         Set<Finding> before = Set.copyOf(Findings.of(old));
         Set<Finding> gone = Sets.difference(before, now);
         ParsedModel revised = ModelReader.parse(sources);
-        Set<Finding> fixed = result instanceof Result.Complete complete
-                ? Set.copyOf(Sets.filter(gone, new Coverage(complete, old, revised)::rulesOut))
-                : Set.of();
-        List<String> weakened = old.status() == Status.INVALID
-                ? List.of()
-                : Weakenings.between(ModelReader.parse(requireNonNull(sources.against())), old, revised, result);
+        Set<Finding> fixed = Set.of();
+        List<String> weakened = List.of();
+        if (old.status() != Status.INVALID) {
+            ParsedModel oldModel = ModelReader.parse(requireNonNull(sources.against()));
+            Weakenings weakenings = Weakenings.between(oldModel, old, revised, result);
+            weakened = weakenings.lines();
+            if (result instanceof Result.Complete complete) {
+                Set<Finding> asked = Sets.difference(gone, weakenings.unasked());
+                fixed = Set.copyOf(Sets.filter(asked, new Coverage(complete, old, revised)::rulesOut));
+            }
+        }
         Edits edits = old.status() == Status.INVALID
                 ? new Edits(List.of(), List.of())
                 : Edits.between(requireNonNull(sources.against()), sources);

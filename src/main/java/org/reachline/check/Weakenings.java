@@ -34,13 +34,15 @@ final class Weakenings {
     /** The configurations of each statement. */
     private final SetMultimap<String, String> found = LinkedHashMultimap.create();
 
+    private final Set<Finding> lostInvariants = new HashSet<>();
+
     private Weakenings(ParsedModel old, ParsedModel revised) {
         this.old = old;
         this.revised = revised;
     }
 
     /** Only the configurations that the old model enters count. A model without a verdict may enter any. */
-    static List<String> between(ParsedModel old, Result oldResult, ParsedModel revised, Result result) {
+    static Weakenings between(ParsedModel old, Result oldResult, ParsedModel revised, Result result) {
         Weakenings weakenings = new Weakenings(old, revised);
         Map<String, Configuration> nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
         Set<String> oldEntered = mayEnter(old, oldResult);
@@ -59,7 +61,7 @@ final class Weakenings {
                 }
             }
         }
-        return weakenings.lines();
+        return weakenings;
     }
 
     private static Set<String> mayEnter(ParsedModel parsed, Result result) {
@@ -84,6 +86,7 @@ final class Weakenings {
         for (Invariant invariant : before.invariants()) {
             if (!spelled.contains(spell(invariant.formula(), before))
                     && !(formulas.contains(invariant.formula()) && onlyRenamed.get())) {
+                lostInvariants.add(new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, before.name()));
                 found.put(
                         "invariant " + invariant.name()
                                 + (names.contains(invariant.name()) ? " is changed" : " is gone"),
@@ -107,18 +110,26 @@ final class Weakenings {
 
     /** A property stays if another is spelled the same. */
     private Stream<String> lostProperties() {
-        Set<String> names = revised.properties().stream().map(Property::name).collect(Collectors.toSet());
         Set<String> spellings =
                 revised.properties().stream().map(Property::spelling).collect(Collectors.toSet());
         return old.properties().stream()
                 .filter(property -> !spellings.contains(property.spelling()))
-                .map(property ->
-                        "property " + property.name() + (names.contains(property.name()) ? " is changed" : " is gone"));
+                .map(Property::name);
     }
 
-    private List<String> lines() {
+    /** Returns the failures of the old model's invariants and properties that the revision does not ask about. */
+    Set<Finding> unasked() {
+        return Stream.concat(
+                        lostInvariants.stream(),
+                        lostProperties().map(name -> new Finding(Counterexample.Kind.PROPERTY, name, null, null)))
+                .collect(Collectors.toSet());
+    }
+
+    List<String> lines() {
+        Set<String> names = revised.properties().stream().map(Property::name).collect(Collectors.toSet());
         List<String> lines = Stream.concat(
-                        lostProperties(),
+                        lostProperties()
+                                .map(name -> "property " + name + (names.contains(name) ? " is changed" : " is gone")),
                         found.asMap().entrySet().stream()
                                 .map(entry -> entry.getKey() + " in " + Phrases.list(entry.getValue(), "and")))
                 .toList();

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.reachline.language.diagnostic.ModelException;
@@ -56,12 +57,13 @@ record SourceFile(String name, byte[] stored) {
 
     /** Passes the content, unpacked if it is gzipped, to a reader that must limit how much it reads. */
     <T> T read(ContentReader<T> reader) {
-        InputStream bytes = new ByteArrayInputStream(stored);
+        ByteArrayInputStream bytes = new ByteArrayInputStream(stored);
         // The JDK's stream takes a damaged header of a later member for the end of the file.
         try (InputStream content = isGzipped()
                 ? GzipCompressorInputStream.builder()
                         .setInputStream(bytes)
                         .setDecompressConcatenated(true)
+                        .setOnMemberEnd(_ -> skipPadding(bytes))
                         .get()
                 : bytes) {
             return reader.read(content);
@@ -69,6 +71,13 @@ record SourceFile(String name, byte[] stored) {
             throw new ModelException(
                     name,
                     "the gzip data is damaged or cut short: " + Objects.toString(e.getMessage(), "unexpected end"));
+        }
+    }
+
+    /** Like gzip itself, passes over the zeros that fill a file up to a whole block. */
+    private void skipPadding(ByteArrayInputStream bytes) throws IOException {
+        if (IntStream.range(stored.length - bytes.available(), stored.length).allMatch(index -> stored[index] == 0)) {
+            bytes.skipNBytes(bytes.available());
         }
     }
 

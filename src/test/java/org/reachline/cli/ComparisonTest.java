@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +21,12 @@ import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Result;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.language.ModelReader;
+import org.reachline.language.Sources;
 import org.reachline.report.Json;
+import org.reachline.task.CheckOptions;
+import org.reachline.testing.Models;
 import org.reachline.warning.Warning;
 
 /** A comparison with an old model calls nothing fixed or fine that it has not checked. */
@@ -56,6 +62,7 @@ final class ComparisonTest {
         "when m.a, when m.a and m.b allow every_target_entered",
         "switch go : A -> B when m.a, ''",
         "invariant stays : m.a, ''",
+        "stays : m.a, stays : m.a or m.b",
         "B, Renamed"
     })
     void aFindingThatIsNoLongerLookedForIsUncheckedAndNotFixed(String from, String to) throws IOException {
@@ -294,6 +301,43 @@ final class ComparisonTest {
         assertThat(result.propertyFailures())
                 .map(failure -> failure.location().line() + ": " + failure.message())
                 .contains("4: transition second.idle0 never fires", "5: transition late.rest never fires");
+    }
+
+    @Test
+    void aFailingPropertyThatIsRewrittenIsNotFixed() throws IOException {
+        String old = PARTS + "configuration A { instance m : Belt }  property home : AG m.a";
+        Against against = compare(old, old.replace("AG", "EF"));
+
+        assertThat(against.fixed()).isEmpty();
+        assertThat(against.unchecked()).containsExactly("home");
+    }
+
+    @Test
+    void aChangedFormulaOfANetIsListed() {
+        Sources old = netWithLimit(0);
+        Sources revised = netWithLimit(9).withAgainst(old);
+        try (LocalChecker checker = new LocalChecker(folder, 1, 1 << 28)) {
+            List<Result> results = Stream.of(revised, old)
+                    .map(net -> checker.check("net", () -> ModelReader.parse(net), CheckOptions.DEFAULT)
+                            .result()
+                            .join())
+                    .toList();
+
+            assertThat(Against.add(results.getFirst(), results.getLast(), revised)
+                            .against()
+                            .weakened())
+                    .containsExactly("property few is changed");
+        }
+    }
+
+    private static Sources netWithLimit(int tokens) {
+        String formulas = """
+                <property-set><property><id>few</id><formula><all-paths><globally><integer-le>
+                <tokens-count><place>p</place></tokens-count><integer-constant>%d</integer-constant>
+                </integer-le></globally></all-paths></formula></property></property-set>
+                """.formatted(tokens);
+        return Models.sources("<pnml><net id='n'><place id='p'/></net></pnml>")
+                .withFormulas(new Sources("f.xml", Map.of("f.xml", formulas.getBytes(StandardCharsets.UTF_8))));
     }
 
     private Against compare(String old, String revised, String... options) throws IOException {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.checking.Ticket;
@@ -113,6 +114,17 @@ class OutputFilesTest {
         assertThat(Run.of("status", "--cluster", file).expect(2).err())
                 .contains("not printable ASCII")
                 .doesNotContain(secret);
+    }
+
+    @Test
+    @ExpectedToFail("all signs become '-', and a trace file does not say whose it is")
+    void pathsThatDifferOnlyInSignsKeepTheirTraces() throws IOException {
+        Path traces = folder.resolve("traces");
+        for (String name : List.of("a-b/m.tnces", "a/b/m.tnces")) {
+            local("check", "--traces", traces, write(name, Models.PUSHER)).expect(1);
+        }
+
+        assertThat(traces.toFile().list()).hasSize(2);
     }
 
     private Run local(Object... command) {

@@ -64,4 +64,10 @@ class SavedFilesTest {
             assertThatThrownBy(() -> ModelReader.read(cut)).hasMessageContaining("cut short");
         }
     }
+
+    @Test
+    void zerosAfterGzipDataMeanNothing() {
+        byte[] padded = Bytes.concat(Gzip.pack(Models.PUSHER.getBytes(UTF_8)), new byte[512]);
+        assertThat(ModelReader.read(Models.sources(padded))).isEqualTo(Models.parse(Models.PUSHER));
+    }
 }

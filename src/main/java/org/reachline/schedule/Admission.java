@@ -102,18 +102,23 @@ final class Admission {
         return starved.isEmpty() && waiter.leastCores + groupCores / 2 <= freeCores;
     }
 
-    /** While a starved task cannot yet be given its cores, those that come free are kept for it. */
+    /**
+     * While a starved task cannot yet be given its cores, those that come free are kept for it. Short tasks would take
+     * each before the next is free, so they too wait, unless the starved one is held up by a long composition.
+     */
     private void startWaiting() {
         List<Grant> yielding =
                 needed.stream().filter(Preemption::yieldsToStarved).toList();
-        boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(yielding))
+        boolean imminent = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(
+yielding.stream().filter(grant -> Preemption.leavesSoon(grant, waiter)).toList())).isPresent();
+boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(yielding))
                 .map(waiter -> !startInPlaceOf(waiter, yielding))
                 .orElse(false);
         int keptCores = gathering ? Math.max(0, freeCores) : 0;
         if (!gathering) {
             startCritical();
         }
-        int sharedCores = Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
+        int sharedCores = imminent ? 0 : Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
         List<Grant> leftOut = new ArrayList<>();
         for (Grant grant : FairOrder.ofWaiting(needed)) {
             int room = freeCores - keptCores + (isShort(grant) ? sharedCores : 0);
@@ -123,7 +128,9 @@ final class Admission {
                 leftOut.add(grant);
             }
         }
-        leftOut.stream().findFirst().ifPresent(this::preemptFor);
+        if (!imminent) {
+leftOut.stream().findFirst().ifPresent(this::preemptFor);
+}
     }
 
     private void startCritical() {

@@ -31,6 +31,14 @@ final class Preemption {
         return grant.leastCores == 1 || hasLasted(grant);
     }
 
+    /**
+     * Whether a running task is worth waiting for. One that cannot be suspended may never end, but the longer a task has
+     * starved, the longer it waits for those. So no stream of them keeps it out for ever.
+     */
+    static boolean leavesSoon(Grant grant, Grant starved) {
+        return grant.searching() || 2 * grant.demand.stateMillis() < starved.demand.stateMillis();
+    }
+
     private static boolean hasLasted(Grant grant) {
         return grant.demand.stateMillis() > TURNS_TO_GIVE_WAY * grant.turnMillis;
     }

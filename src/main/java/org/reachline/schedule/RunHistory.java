@@ -11,8 +11,17 @@ public final class RunHistory {
     /** The width of a search ripples, so the most cores that it could use within this time count. */
     private static final long WIDTH_MEMORY_MILLIS = 1_500;
 
-    /** An attempt is stuck after this long without any change in its progress. It doubles with each that was. */
+    /** An attempt is stuck after this long without progress. It doubles with each that was. */
     private static final long FIRST_DEADLINE_MILLIS = 120_000;
+
+    /** The silent holders of a checkpoint are waited for as long as a first deadline, so restoring has this many. */
+    private static final int DEADLINES_TO_RESTORE = 2;
+
+    /** Idle workers use a little processor time to answer polls. So it counts as progress only in steps of this much a core. */
+    private static final long WORK_MILLIS_PER_CORE = 500;
+
+    /** One busy core is enough in a group of any size. */
+    private static final long MOST_WORK_MILLIS = FIRST_DEADLINE_MILLIS / 2;
 
     /** A longer gap between two looks means that the observer stood still, which is not held against the task. */
     private static final long LONGEST_GAP_MILLIS = 2_000;
@@ -28,6 +37,7 @@ public final class RunHistory {
     private long widestAtMillis;
     private long observedAtMillis;
     private long unchangedMillis;
+    private long advancedCpuMillis;
     private long deadlineMillis = FIRST_DEADLINE_MILLIS;
 
     public RunHistory(Estimate estimate, long nowMillis) {
@@ -59,8 +69,12 @@ public final class RunHistory {
 
     /** Takes the latest progress of its attempt. Until that has caught up with the former one, the former's counts. */
     public void observe(Progress progress, long nowMillis) {
-        unchangedMillis =
-                advanced(progress) ? 0 : unchangedMillis + Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+        if (advanced(progress)) {
+unchangedMillis = 0;
+advancedCpuMillis = progress.cpuMillis();
+} else {
+unchangedMillis += Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+}
         observedAtMillis = nowMillis;
         reported = progress;
         meter.observe(progress, heldCores, nowMillis);
@@ -87,14 +101,19 @@ public final class RunHistory {
         return known;
     }
 
-    /** Whether its attempt has missed its deadline for progress. */
+    /** Returns for how long it has been running, or waiting. */
+public long stateMillis(long nowMillis) {
+return nowMillis - stateSinceMillis;
+}
+
+/** Whether its attempt has missed its deadline for progress. */
     public boolean stuck() {
-        return unchangedMillis > deadlineMillis;
+        return unchangedMillis > allowedMillis();
     }
 
     public String stuckMessage() {
         return "no progress for %d s while %s"
-                .formatted(deadlineMillis / 1_000, reported.phase().word());
+                .formatted(allowedMillis() / 1_000, reported.phase().word());
     }
 
     /** Returns its demand for a group between these sizes, of which the least prevails. It claims no lost group that was larger. */
@@ -116,12 +135,16 @@ public final class RunHistory {
                 leastCores,
                 heldCores,
                 lostCores <= mostCores ? lostCores : 0,
-                nowMillis - stateSinceMillis,
-                nowMillis - steadySinceMillis);
+                stateMillis(nowMillis), nowMillis - steadySinceMillis);
     }
 
-    private boolean advanced(Progress progress) {
-        return progress.cpuMillis() != reported.cpuMillis()
+    private long allowedMillis() {
+return reported.phase() == Phase.RESTORING ? DEADLINES_TO_RESTORE * deadlineMillis : deadlineMillis;
+}
+
+private boolean advanced(Progress progress) {
+long workMillis = Math.clamp(WORK_MILLIS_PER_CORE * heldCores, WORK_MILLIS_PER_CORE, MOST_WORK_MILLIS);
+return Math.abs(progress.cpuMillis() - advancedCpuMillis) >= workMillis
                 || progress.states() != reported.states()
                 || progress.frontier() != reported.frontier()
                 || progress.phase() != reported.phase();

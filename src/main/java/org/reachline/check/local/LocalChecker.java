@@ -140,7 +140,7 @@ public final class LocalChecker implements AutoCloseable {
             LocalJob job = waiting.remove();
             if (!job.result().isDone()) {
                 open.add(job);
-                job.begin(tasks, drivers.forNextJob());
+                job.begin(tasks, drivers.forNextJob(job::fail));
             }
         }
     }

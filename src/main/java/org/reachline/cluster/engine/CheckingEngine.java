@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,14 +46,14 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);
         explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new TaskSpaces());
-        disk = new DiskWatch(folder, explorer);
+        disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
         drivers = new DriverThreads(threads);
     }
 
     @Override
     public Driver drive(JobSpec spec, Duration age, TaskRequests requests) {
         ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, lookups);
-        return new ClusterJob(spec, runner, drivers.forNextJob()).start(age);
+        return new ClusterJob(spec, runner, drivers).start(age);
     }
 
     @Override

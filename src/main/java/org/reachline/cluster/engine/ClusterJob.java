@@ -1,5 +1,8 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.check.job.DriverThreads;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +22,8 @@ import org.reachline.language.Sources;
 import org.reachline.task.CheckOptions;
 
 /**
- * Takes a job to its ending on the node that drives it: checks its model, and then the old model that it is compared
- * with, if any. Whatever the two have in common is answered once. Thread-safe.
+ * Takes a job to its ending on the node that drives it: checks its model, and the old model that it is compared
+ * with, if any. That follows the first, or runs beside it if both must end within a time limit. Whatever the two have in common is answered once. Thread-safe.
  */
 final class ClusterJob {
     private final JobSpec spec;
@@ -29,18 +32,25 @@ final class ClusterJob {
     private final Executor steps;
     private final Supplier<Sources> sources;
     private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
+private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
+private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
-    ClusterJob(JobSpec spec, ClusterRunner runner, Executor steps) {
+    ClusterJob(JobSpec spec, ClusterRunner runner, DriverThreads threads) {
         this.spec = spec;
         this.runner = runner;
-        this.steps = steps;
+        steps = threads.forNextJob(ending::completeExceptionally);
         sharedRuns = new SharedRuns(runner);
         sources = Suppliers.memoize(() -> spec.unpack().sources());
     }
 
     Engine.Driver start(Duration age) {
-        CompletableFuture<JobEnding> ending =
-                check(sources, age, spec.options()).thenCompose(this::compare).thenApply(JobEnding::of);
+        var _ = check(sources, age, spec.options()).thenCompose(this::compare).thenApply(JobEnding::of)
+.thenApply(ending::complete).exceptionally(ending::completeExceptionally);
+var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
+if (spec.options().timeLimitMillis() > 0) {
+// If the sources cannot be read, the model's own check says so.
+var _ = CompletableFuture.runAsync(() -> Optional.ofNullable(sources.get().against()).ifPresent(_ -> oldResult.get()), steps);
+}
         return new Engine.Driver(ending, () -> cancelled.complete(null));
     }
 
@@ -48,9 +58,11 @@ final class ClusterJob {
         Sources old = Against.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : check(() -> old, Duration.ZERO, spec.options().withoutFailFast())
-                        .thenApply(earlier -> Against.add(own, earlier, sources.get()));
-    }
+                : oldResult.get().thenApply(earlier -> Against.add(own, earlier, sources.get())); }
+
+private CompletableFuture<Result> checkOld() {
+return check(() -> requireNonNull(sources.get().against()), Duration.ZERO, spec.options().withoutFailFast());
+}
 
     /** Completes on the job's executor. A full heap fails the future, since another node may have room. */
     private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {

@@ -1,5 +1,10 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.cluster.protocol.Vitals;
+import com.google.common.base.Ticker;
+import java.util.function.Supplier;
+import java.util.OptionalLong;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,22 +20,37 @@ final class DiskWatch implements AutoCloseable {
     private static final long PERIOD_MILLIS = 2_000;
     private static final int PROBE_BYTES = 4_096;
 
-    private final Path folder;
-    private final Explorer explorer;
+    /** A reading of this age is void. */
+private static final Duration STALE = Duration.ofSeconds(10);
+
+private static final Duration HUNG = Duration.ofSeconds(30);
+
+private final Path folder;
+private final Supplier<Set<String>> listRuns;
+private final Ticker ticker;
     private final ScheduledExecutorService thread = new SchedulingThread("disk-watch");
     private volatile long freeBytes;
+
+/** When the look that is under way began. */
+private volatile OptionalLong lookingSinceNanos = OptionalLong.empty();
     private volatile Set<String> storedRuns = Set.of();
 
-    DiskWatch(Path folder, Explorer explorer) {
+    DiskWatch(Path folder, Supplier<Set<String>> listRuns, Ticker ticker) {
         this.folder = folder;
-        this.explorer = explorer;
+        this.listRuns = listRuns;
+this.ticker = ticker;
         freeBytes = probe();
         var _ = thread.scheduleWithFixedDelay(this::look, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Returns 0 for a disk that cannot be written, whatever room it claims to have. */
-    long freeBytes() {
-        return freeBytes;
+    /** Returns 0 for a disk that cannot be written or does not answer, and {@link Vitals#DISK_HANGS} if its silence lasts. */
+long freeBytes() {
+long nowNanos = ticker.read();
+long silentNanos = nowNanos - lookingSinceNanos.orElse(nowNanos);
+if (silentNanos >= HUNG.toNanos()) {
+return Vitals.DISK_HANGS;
+}
+return silentNanos >= STALE.toNanos() ? 0 : freeBytes;
     }
 
     Set<String> storedRuns() {
@@ -43,13 +63,15 @@ final class DiskWatch implements AutoCloseable {
     }
 
     private void look() {
+lookingSinceNanos = OptionalLong.of(ticker.read());
         freeBytes = probe();
         try {
-            storedRuns = explorer.storedRuns();
+            storedRuns = listRuns.get();
         } catch (UncheckedIOException unreadable) {
             // The runs that were there still are, and a disk that cannot list them should get no more.
             freeBytes = 0;
-        }
+}
+lookingSinceNanos = OptionalLong.empty();
     }
 
     private long probe() {

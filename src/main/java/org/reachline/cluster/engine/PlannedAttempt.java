@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.cluster.protocol.LongTraces;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -101,10 +102,9 @@ final class PlannedAttempt implements Engine.Coordinator {
     }
 
     private TaskEnding answered(Answer answer) {
-        Packed packed = Packed.ofValue(attempt.afterFailure() ? answer : withoutResumption(answer));
+        Packed packed = Packed.ofCargo(attempt.afterFailure() ? answer : withoutResumption(answer));
         if (packed.size() > Message.MAX_CARGO_BYTES) {
-            return new TaskEnding.NoVerdict(
-                    NoVerdictException.Reason.OVER_BUDGET, "its counterexamples are too long for the cluster to store");
+            return LongTraces.fewer(answer).map(this::answered).orElseGet(() -> new TaskEnding.NoVerdict(NoVerdictException.Reason.OVER_BUDGET, "its answer is too large for the cluster to pass on"));
         }
         return new TaskEnding.Answered(answer.outcome().work().exploredStates(), packed);
     }

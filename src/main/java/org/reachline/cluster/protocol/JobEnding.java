@@ -10,14 +10,14 @@ import org.reachline.check.Status;
  * @param result a {@link Result}
  */
 public record JobEnding(Status status, Packed verdicts, Packed result) {
-    /** Packs a result. One that is too large to store becomes a failure that says so. */
+    /** Packs a result. One that is too large to store loses its longest traces, and fails only if it is so without any. */
     public static JobEnding of(Result result) {
 
         JobEnding ending =
-                new JobEnding(result.status(), Packed.ofValue(JobOutline.of(result)), Packed.ofValue(result));
+                new JobEnding(result.status(), Packed.ofValue(JobOutline.of(result)), Packed.ofCargo(result));
         if (ending.size() > Message.MAX_CARGO_BYTES) {
             String error = "the result is too large for the cluster to store; check this model on one machine";
-            return of(new Result.Unanswered(result.model(), result.job(), Status.FAILED, error));
+            return of(LongTraces.fewer(result).orElseGet(() -> new Result.Unanswered(result.model(), result.job(), Status.FAILED, error)));
         }
         return ending;
     }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
@@ -9,7 +10,10 @@ import org.reachline.store.Cbor;
 
 /** Compressed bytes that the leader stores and passes on without opening them. */
 public record Packed(byte[] bytes) {
-    public static Packed of(byte[] plain) {
+    /** The widest that a decoder takes by default. */
+private static final int WIDEST_WINDOW_BITS = 27;
+
+public static Packed of(byte[] plain) {
         return new Packed(Zstd.compress(plain));
     }
 
@@ -17,7 +21,19 @@ public record Packed(byte[] bytes) {
         return of(Cbor.write(value));
     }
 
-    public byte[] unpack() {
+    /** Packs a value for one message. If it is large, repeats that lie far apart are sought too, as in a long trace. */
+public static Packed ofCargo(Object value) {
+byte[] plain = Cbor.write(value);
+Packed quick = of(plain);
+if (quick.size() <= Message.MAX_CARGO_BYTES / 2) {
+return quick;
+}
+try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+return new Packed(context.setLong(WIDEST_WINDOW_BITS).compress(plain));
+}
+}
+
+public byte[] unpack() {
         return Zstd.decompress(bytes, Math.toIntExact(plainSize()));
     }
 

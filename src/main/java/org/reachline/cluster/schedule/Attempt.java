@@ -32,7 +32,11 @@ final class Attempt {
         return seats;
     }
 
-    int cores() {
+    List<Host> hosts() {
+return seats.stream().map(Seat::host).toList();
+}
+
+int cores() {
         return cores;
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Comparator;
+import java.util.Collections;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,7 +34,10 @@ final class Attempts {
     /** An attempt that takes longer than this to suspend is ended without its checkpoint. */
     private static final long SUSPENSION_MILLIS = 60_000;
 
-    private final Environment environment;
+    /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
+private static final long EXPLAINING_MILLIS = 15_000;
+
+private final Environment environment;
     private final Fleet fleet;
     private final Runs runs;
     private final ActivityLog log;
@@ -102,6 +107,7 @@ final class Attempts {
         for (Attempt attempt : List.copyOf(all())) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
+attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
@@ -127,7 +133,9 @@ final class Attempts {
     }
 
     void commit(Attempt attempt, Report.Commit commit) {
-        attempt.run.retries.checkpointed();
+        if (attempt.run.retries.checkpointed(attempt.progress.states())) {
+attempt.run.suspicion.progressed();
+}
         CheckpointLedger.Mark mark =
                 new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
         environment.when(
@@ -140,29 +148,58 @@ final class Attempts {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
-            case TaskEnding.Interrupted(String cause) -> fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
+            case TaskEnding.Interrupted(String cause) -> broke(attempt, cause, ending);
             case TaskEnding.Crashed(String cause) -> fail(attempt, RetryPolicy.Kind.CRASHED, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
-                    case DISK_FULL -> fail(attempt, RetryPolicy.Kind.DISK_FULL, cause, ending);
-                    case CANCELLED -> fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
+                    case DISK_FULL -> ranOutOfDisk(attempt, cause, ending);
+                    case CANCELLED -> broke(attempt, cause, ending);
                     default -> finish(attempt, ending);
                 }
             }
         }
     }
 
-    /** Restarts, on the other nodes, all that ran on a node that is gone. */
-    void lose(Host host) {
-        runs.all().stream()
-                .filter(run -> run.attempt == null && run.formerHosts.contains(host))
-                .forEach(run -> run.retries.memberLost(environment.nowMillis()));
-        String cause = "node " + host.peer().name() + " was lost";
-        for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
-            fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
-        }
-    }
+    /** Tells whether a node has, or has just had, a part in a run under which another was lost before. */
+boolean ranSuspectsOn(Host host) {
+return runs.all().stream().anyMatch(run -> run.suspicion.any() && run.formerHosts.contains(host));
+}
+
+/** Restarts, on the other nodes, all that ran on a node that is gone. If its loss is {@code unexplained}, it excuses the other runs. */
+void lose(Host host, boolean unexplained) {
+long nowMillis = environment.nowMillis();
+String cause = "node " + host.peer().name() + " was lost";
+for (Run run : List.copyOf(runs.all())) {
+Attempt attempt = run.attempt;
+Run.Broken broken = run.broken;
+boolean explains = broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
+if (explains) {
+run.broken = null;
+run.retries.memberLost(nowMillis);
+}
+if (attempt != null && host.attempts.containsKey(attempt)) {
+run.suspicion.blame(nowMillis - attempt.startedMillis, attempt.seats().size() == 1, nowMillis);
+fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
+} else if (broken != null && explains) {
+run.suspicion.blame(broken.ageMillis(), false, nowMillis);
+} else {
+if (unexplained) {
+run.suspicion.excuseOne();
+}
+continue;
+}
+judge(run, cause);
+}
+}
+
+/** Restarts, on the other nodes, all that runs on a node whose disk hangs. */
+void relieve(Host host) {
+String cause = "the disk of node " + host.peer().name() + " does not answer";
+for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
+fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
+}
+}
 
     /** Ends an attempt at once, on all its members. Its run waits for another, which starts from the last checkpoint. */
     void stop(Attempt attempt, String how) {
@@ -177,10 +214,35 @@ final class Attempts {
         runs.finish(attempt.run, attempt.payer, answered);
     }
 
-    /** A run that fits in none of the present nodes fails only once no others are expected back. */
+    private void judge(Run run, String lastCause) {
+if (run.suspicion.exhausted()) {
+Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, "ended without a verdict"));
+runs.finish(run, run.payer(), new TaskEnding.Interrupted(lastCause));
+} else if (run.suspicion.confined()) {
+LOG.warn("A task of job {} may be what ends its nodes, and is kept from the catalog's members", run.payer().id());
+}
+}
+
+private void broke(Attempt attempt, String cause, TaskEnding ending) {
+long nowMillis = environment.nowMillis();
+attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
+fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
+}
+
+/** The next attempts do without the member that has least room, if another node has twice as much. */
+private void ranOutOfDisk(Attempt attempt, String cause, TaskEnding ending) {
+Run run = attempt.run;
+Host fullest = Collections.min(attempt.hosts(), Comparator.comparingLong(host -> host.vitals.freeDiskBytes()));
+boolean elsewhere = fullest.hasDisk() && run.roomyAmong(fleet.largestGroup()).stream()
+.anyMatch(host -> host.vitals.freeDiskBytes() / 2 > fullest.vitals.freeDiskBytes())
+&& run.cramped.add(fullest.peer().name());
+fail(attempt, elsewhere ? RetryPolicy.Kind.DISK_TOO_SMALL : RetryPolicy.Kind.DISK_FULL, cause, ending);
+}
+
+/** A run that fits in none of the present nodes fails only once no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
-        boolean moreNodes = attempt.seats().size() < fleet.largestGroup() || fleet.awaitsNodes(environment.nowMillis());
+        boolean moreNodes = attempt.seats().size() < run.roomyAmong(fleet.largestGroup()).size() || fleet.awaitsNodes(environment.nowMillis());
         boolean again = run.retries.runOutOfMemory(attempt, moreNodes && run.mayTakeMoreNodes());
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
@@ -219,7 +281,7 @@ final class Attempts {
     private void release(Attempt attempt, List<Seat> told, String how) {
         log.ended(attempt, how, environment.nowMillis());
         told.forEach(seat -> seat.host().send(new Order.DropAttempt(attempt.run.name(), attempt.number)));
-        attempt.run.formerHosts = attempt.seats().stream().map(Seat::host).toList();
+        attempt.run.formerHosts = attempt.hosts();
         attempt.run.attempt = null;
         attempt.moveTo(List.of(), environment.nowMillis());
         attempt.run.formerHosts.forEach(Host::noteEnded);

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,15 +42,26 @@ final class CoreSharing {
         List<Run> sized = new ArrayList<>();
         List<Run> spread = new ArrayList<>();
         for (Run run : runs.all()) {
-            if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
+            if (run.attempt == null && run.allowedAmong(usable, fleet, nowMillis).isEmpty()) {
+continue;
+}
+if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
                 (run.spread() > 0 ? spread : sized).add(run);
             } else if (run.spread() == 0
                     && (run.attempt == null ? run.retries.pausing(nowMillis) : !run.attempt.suspended())) {
                 sized.add(run);
             }
         }
-        spreadRuns.start(spread, usable, nowMillis);
-        List<Demand> demands = sized.stream().map(run -> run.demand(nowMillis)).toList();
+        Set<Host> kept = spreadRuns.start(spread, usable, nowMillis);
+List<Host> left = kept.isEmpty() ? usable : usable.stream().filter(host -> !kept.contains(host)).toList();
+if (!left.isEmpty()) {
+sized.removeIf(run -> run.attempt != null && run.attempt.suspended());
+allocate(sized, left, nowMillis);
+}
+}
+
+private void allocate(List<Run> sized, List<Host> usable, long nowMillis) {
+List<Demand> demands = sized.stream().map(run -> run.demand(mostCores(run, usable, nowMillis), nowMillis)).toList();
         Capacity capacity = capacity(usable, demands);
         int[] cores = Allocator.allocate(demands, capacity);
         IntStream.range(0, cores.length)
@@ -57,8 +69,13 @@ final class CoreSharing {
                 .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
                 .filter(change -> !change.run().retries.pausing(nowMillis))
                 .sorted(Change.ORDER)
-                .forEach(change -> apply(change, usable, capacity));
-    }
+                .forEach(change -> apply(change, usable, capacity, nowMillis));
+}
+
+private int mostCores(Run run, List<Host> usable, long nowMillis) {
+List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
+return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, Host.coresOf(allowed));
+}
 
     /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
     private static Capacity capacity(List<Host> usable, List<Demand> demands) {
@@ -71,15 +88,15 @@ final class CoreSharing {
         return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS);
     }
 
-    private void apply(Change change, List<Host> usable, Capacity capacity) {
-        Run run = change.run();
-        Attempt attempt = run.attempt;
-        if (attempt == null) {
-            List<Seat> seats = Placement.forStart(
+    private void apply(Change change, List<Host> usable, Capacity capacity, long nowMillis) {
+Run run = change.run();
+Attempt attempt = run.attempt;
+List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
+if (attempt == null) {
+List<Seat> seats = allowed.isEmpty() ? List.of() : Placement.forStart(
                     run,
                     change.cores(),
-                    Math.min(change.cores(), change.demand().coresForMemory(capacity)),
-                    usable);
+                    Math.min(change.cores(), change.demand().coresForMemory(capacity)), allowed);
             if (!seats.isEmpty()) {
                 attempts.start(run, seats, usable);
             }
@@ -88,7 +105,7 @@ final class CoreSharing {
         } else if (change.cores() < attempt.cores()) {
             attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores()));
         } else {
-            attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), usable));
+            attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));
         }
     }
 }

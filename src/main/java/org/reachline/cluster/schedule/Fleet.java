@@ -77,7 +77,26 @@ final class Fleet {
         return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis;
     }
 
-    /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
+    boolean allMembersUp() {
+return hosts.keySet().containsAll(catalog);
+}
+
+/** Tells whether the catalog would keep its majority if it lost a member, once all are up. */
+boolean catalogOutlivesALoss() {
+return catalog.size() >= 3;
+}
+
+boolean leads(Host host) {
+return host.peer().name().equals(leader);
+}
+
+/** Returns those whose disk hangs, if there are others that can take their work. */
+List<Host> toRelieve() {
+return all().stream().anyMatch(host -> host.hasDisk() && works(host))
+? all().stream().filter(Host::diskHangs).toList() : List.of();
+}
+
+/** Leaves out the catalog's members, if the cluster is large enough to do without them. */
     List<Host> offCatalog(Collection<Host> candidates) {
         return candidates.stream()
                 .filter(host -> hosts.size() < SPARED_MEMBERS_NODES || !isMember(host))
@@ -87,6 +106,7 @@ final class Fleet {
     void add(Host host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
+host.catalogMember = isMember(host);
     }
 
     Host remove(String name, long nowMillis) {
@@ -131,9 +151,8 @@ final class Fleet {
         return roomy.isEmpty() ? List.copyOf(all()) : roomy;
     }
 
-    /** Returns the size of the largest group that can be had once every silent node has spoken or been given up. */
-    int largestGroup() {
-        return (int) withDisk().stream().filter(this::works).count();
+    /** Returns the largest group that can be had once every silent node has spoken or been given up. */
+List<Host> largestGroup() { return withDisk().stream().filter(this::works).toList();
     }
 
     /** Picks nodes outside a group for copies of its checkpoints, from other machines if there are any. */
@@ -157,8 +176,7 @@ final class Fleet {
     }
 
     private boolean works(Host host) {
-        boolean leads = host.peer().name().equals(leader);
-        return leads
+        return leads(host)
                 ? hosts.size() < DEDICATED_LEADER_NODES
                 : hosts.size() < DEDICATED_MEMBERS_NODES || !isMember(host);
     }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -36,7 +37,11 @@ final class Host {
         this.orders = orders;
     }
 
-    Peer peer() {
+    static int coresOf(List<Host> hosts) {
+return hosts.stream().mapToInt(Host::cores).sum();
+}
+
+Peer peer() {
         return hello.peer();
     }
 
@@ -82,11 +87,20 @@ final class Host {
         }
     }
 
-    boolean hasDisk() {
+    /** Whether it runs or drives anything under which a node was lost before. */
+boolean hasSuspects() {
+return driven.stream().anyMatch(job -> job.suspicion.any()) || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());
+}
+
+boolean hasDisk() {
         return vitals.freeDiskBytes() >= LEAST_DISK_BYTES;
     }
 
-    void send(Order order) {
+    boolean diskHangs() {
+return vitals.freeDiskBytes() == Vitals.DISK_HANGS;
+}
+
+void send(Order order) {
         orders.accept(order);
     }
 
@@ -98,6 +112,6 @@ final class Host {
                 heldCores,
                 memoryBytes(),
                 vitals.usedMemoryBytes(),
-                vitals.freeDiskBytes());
+Math.max(0, vitals.freeDiskBytes()));
     }
 }

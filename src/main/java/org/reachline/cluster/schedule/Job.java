@@ -13,11 +13,22 @@ final class Job {
     final Owner owner;
     final Set<Run> awaited = new LinkedHashSet<>();
 
-    @Nullable
-    Host driver;
+    final Suspicion suspicion = new Suspicion();
 
-    int lostDrivers;
-    long answeredStates;
+@Nullable Host driver;
+
+/** How many drivers it has been given in this lead. */
+int drives;
+
+long drivenAtMillis;
+
+/** When its driver last said or was told anything. */
+long activeAtMillis;
+
+/** Whether a task has ended since that was last looked at. */
+boolean hasNews;
+
+long answeredStates;
 
     Job(LedgerEntry entry, Owner owner) {
         this.entry = entry;
@@ -33,6 +44,7 @@ final class Job {
     }
 
     void reply(Order.Reply reply) {
+hasNews = true;
         if (driver != null) {
             driver.send(reply);
         }

@@ -27,7 +27,12 @@ final class KeptReplies {
         }
     }
 
-    void forget(Job job) {
+    /** Whether a job that loses its driver can be expected to lose no answer. */
+boolean hasRoom() {
+return bytes < MOST_BYTES / 2;
+}
+
+void forget(Job job) {
         bytes -= replies.row(job).values().stream()
                 .mapToLong(KeptReplies::bytesOf)
                 .sum();

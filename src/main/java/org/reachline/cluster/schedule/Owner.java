@@ -8,4 +8,10 @@ final class Owner {
     final Deque<Job> undriven = new ArrayDeque<>();
     int jobs;
     int drivenJobs;
+int parkedJobs;
+
+/** Returns how many of its jobs are under way. */
+int startedJobs() {
+return drivenJobs + parkedJobs;
+}
 }

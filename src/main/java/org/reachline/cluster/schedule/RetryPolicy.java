@@ -4,11 +4,13 @@ import java.util.List;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
-    /** What a failure costs of a run's allowance. The likelier it is to repeat, the more. */
+    /** What a failure costs of a run's allowance, which progress renews. The likelier it is to repeat, the more. Lost nodes are counted by {@link Suspicion}. */
     enum Kind {
-        NODE_LOST(2),
+        NODE_LOST(0),
         INTERRUPTED(1),
         DISK_FULL(10),
+/** The node at fault is left out from now on, so this cannot repeat for ever. */
+DISK_TOO_SMALL(0),
         STUCK(20),
         CRASHED(20);
 
@@ -30,6 +32,8 @@ final class RetryPolicy {
     private static final double BLIND_MEMORY_GROWTH = 4;
 
     private int spent;
+private int failures;
+private long mostSavedStates;
     private int sinceCheckpoint;
     private long retryAtMillis = Long.MIN_VALUE;
     private int narrowedCores;
@@ -47,6 +51,7 @@ final class RetryPolicy {
      */
     boolean fail(Kind kind, int cores, long quietMillis, long nowMillis) {
         spent += kind.cost;
+failures++;
         if (kind != Kind.NODE_LOST) {
             sinceCheckpoint++;
             retryAtMillis = nowMillis + Math.min(LONGEST_PAUSE_MILLIS, quietMillis * Math.ceilDiv(sinceCheckpoint, 3));
@@ -60,6 +65,7 @@ final class RetryPolicy {
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
     void memberLost(long nowMillis) {
+spent = Math.max(0, spent - Kind.INTERRUPTED.cost);
         if (pausing(nowMillis)) {
             sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
             narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;
@@ -74,8 +80,8 @@ final class RetryPolicy {
     boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
         List<Host> filled = coresForMemory == 0
                 ? attempt.holders()
-                : attempt.seats().stream().map(Seat::host).toList();
-        int filledCores = filled.stream().mapToInt(Host::cores).sum();
+                : attempt.hosts();
+        int filledCores = Host.coresOf(filled);
         if (coresForMemory < filledCores && attempt.sharesNodes()) {
             coresForMemory = filledCores;
             return true;
@@ -94,21 +100,29 @@ final class RetryPolicy {
     }
 
     /** Records that the run has checkpoints from an attempt that was lost with an earlier leader. */
-    void inherit() {
-        spent += Kind.NODE_LOST.cost;
-    }
+    void inherit(long savedStates) {
+failures++;
+mostSavedStates = savedStates;
+}
 
-    void checkpointed() {
-        sinceCheckpoint = 0;
-    }
+    /** Records a checkpoint, and tells whether it holds more than any before it. */
+boolean checkpointed(long states) {
+sinceCheckpoint = 0;
+boolean further = states > mostSavedStates;
+if (further) {
+mostSavedStates = states;
+spent = 0;
+}
+return further;
+}
 
     boolean any() {
-        return spent > 0;
+        return failures > 0;
     }
 
     /** Is 0 until failures repeat, and then changes with each, so that the next attempt can try other nodes. */
     int turn() {
-        return sinceCheckpoint > 1 ? spent : 0;
+        return sinceCheckpoint > 1 ? failures : 0;
     }
 
     /** It does not start on nodes that were too few for it, as long as others are expected. */

@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +21,8 @@ final class Run {
     final TaskSpec spec;
     final SequencedSet<Job> waiters = new LinkedHashSet<>();
     final RetryPolicy retries = new RetryPolicy();
-    final GroupMemory memory = new GroupMemory();
+    final Suspicion suspicion = new Suspicion();
+final GroupMemory memory = new GroupMemory();
     final RunHistory history;
 
     /** Whether some job cannot end without it. */
@@ -31,7 +34,15 @@ final class Run {
     /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
     List<Host> formerHosts = List.of();
 
-    private @Nullable Sightings sightings;
+    /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
+@Nullable Broken broken;
+
+/** The names of the nodes whose disks were too small for it, where others had far more room. */
+final Set<String> cramped = new HashSet<>();
+
+private @Nullable Sightings sightings;
+
+record Broken(List<Host> hosts, long ageMillis, long atMillis) {}
 
     Run(TaskSpec spec, long nowMillis) {
         this.spec = spec;
@@ -47,7 +58,7 @@ final class Run {
         long cpuMillis = mark.cores() * spec.options().checkpointMillis();
         history.observe(
                 new Progress(mark.states(), 0, Progress.Phase.PREPARING, cpuMillis, mark.cores(), 0), nowMillis);
-        retries.inherit();
+        retries.inherit(mark.states());
     }
 
     /** Passes on what an attempt has met. */
@@ -71,10 +82,23 @@ final class Run {
         return waiters.getFirst();
     }
 
-    Demand demand(long nowMillis) {
+    /** Leaves out the nodes whose disks were too small for it, unless no other is left. */
+List<Host> roomyAmong(List<Host> hosts) {
+List<Host> roomy = cramped.isEmpty() ? hosts : hosts.stream().filter(host -> !cramped.contains(host.peer().name())).toList();
+return roomy.isEmpty() ? hosts : roomy;
+}
+
+/** Returns the nodes that it may start on or grow onto. With none, it waits. */
+List<Host> allowedAmong(List<Host> usable, Fleet fleet, long nowMillis) {
+return attempt == null
+? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis)
+: suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis);
+}
+
+Demand demand(int mostCores, long nowMillis) {
         String owner = payer().entry.job().owner();
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
-        return history.demand(owner, confirmed, leastCores, retries.mostCores(nowMillis), nowMillis);
+        return history.demand(owner, confirmed, leastCores, Math.min(mostCores, retries.mostCores(nowMillis)), nowMillis);
     }
 
     /** Returns the exact number of nodes that the user asked for, or 0. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.cluster.protocol.TaskSpec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ public final class Scheduler {
     private final Attempts attempts;
     private final CoreSharing sharing;
     private final Takeover takeover;
+private final Orphans orphans = new Orphans();
 
     /** The unfinished jobs of earlier leads. Until they end, any checkpoint in the catalog may yet be asked for. */
     private final Set<Job> inherited = new HashSet<>();
@@ -41,7 +43,7 @@ public final class Scheduler {
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
         this.lead = lead;
         fleet = new Fleet(lead.self().name());
-        drivers = new Drivers(lead.jobs(), lead.environment());
+        drivers = new Drivers(lead.jobs(), lead.environment(), fleet, replies);
         runs = new Runs(lead.checkpoints(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
@@ -82,8 +84,10 @@ public final class Scheduler {
     public void leave(String node) {
         Host host = fleet.remove(node, now());
         takeover.lose(host);
-        drivers.lose(host);
-        attempts.lose(host);
+        orphans.lose(host);
+boolean unexplained = !host.hasSuspects() && !attempts.ranSuspectsOn(host);
+drivers.lose(host, unexplained);
+attempts.lose(host, unexplained);
     }
 
     /** Takes a frame's worth of news from a worker in session. */
@@ -112,7 +116,13 @@ public final class Scheduler {
             takingOver = false;
         }
         fleet.setCatalog(lead.catalogMembers().get());
-        attempts.review();
+        for (Host host : fleet.toRelieve()) {
+drivers.relieve(host);
+attempts.relieve(host);
+}
+orphans.review(now());
+drivers.review();
+attempts.review();
         log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
     }
 
@@ -121,9 +131,9 @@ public final class Scheduler {
         return takeover.over(now());
     }
 
-    /** Returns the progress of a job that has a driver. */
+    /** Returns the progress of a job that is under way. */
     public Optional<Progress> progress(String job) {
-        return drivers.find(job).filter(found -> found.driver != null).map(Job::progress);
+        return drivers.find(job).filter(drivers::underWay).map(Job::progress);
     }
 
     public Progress progress() {
@@ -180,7 +190,7 @@ public final class Scheduler {
             case Report.OfAttempt ofAttempt -> handleAttempt(host, ofAttempt);
             case Report.Holding(List<String> held) -> {
                 List<String> unneeded = held.stream()
-                        .filter(run -> !takingOver && !runs.needsFiles(run))
+                        .filter(run -> !takingOver && !runs.needsFiles(run) && !orphans.has(run))
                         .toList();
                 if (!unneeded.isEmpty()) {
                     host.send(new Order.Discard(unneeded));
@@ -190,12 +200,8 @@ public final class Scheduler {
     }
 
     private void handleJob(Job job, Report.OfJob report) {
-        switch (report) {
-            case Report.Ask ask ->
-                replies.find(job, ask.task().run())
-                        .ifPresentOrElse(
-                                job::reply,
-                                () -> runs.await(job, ask.task(), now()).tellSightings(job));
+        job.activeAtMillis = now();
+switch (report) { case Report.Ask ask -> replies.find(job, ask.task().run()) .ifPresentOrElse( job::reply, () -> await(job, ask.task()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(run -> run.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
@@ -206,21 +212,37 @@ public final class Scheduler {
     private void handleAttempt(Host host, Report.OfAttempt report) {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
-                Optional<Job> payer = drivers.find(spec.job());
-                if (!takingOver || payer.isEmpty() || !attempts.adopt(spec, payer.get())) {
-                    host.send(new Order.DropAttempt(spec.task().run(), spec.number()));
-                }
-            }
-            case Report.Commit commit ->
-                attempts.current(commit.run(), commit.attempt()).ifPresent(attempt -> attempts.commit(attempt, commit));
-            case Report.Sighted sighted ->
-                attempts.current(sighted.run(), sighted.attempt())
-                        .ifPresent(attempt -> attempt.run.sighted(sighted.sightings()));
-            case Report.AttemptEnded ended ->
-                attempts.current(ended.run(), ended.attempt())
-                        .ifPresent(attempt -> attempts.ended(attempt, ended.ending()));
-        }
-    }
+if (!takingOver || !takeOver(host, spec)) {
+host.send(new Order.DropAttempt(spec.task().run(), spec.number())); } }
+case Report.Commit commit -> ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
+case Report.Sighted sighted -> ofCurrent(sighted.run(), sighted.attempt(), report, attempt -> attempt.run.sighted(sighted.sightings()));
+case Report.AttemptEnded ended -> ofCurrent(ended.run(), ended.attempt(), report, attempt -> attempts.ended(attempt, ended.ending()));
+} }
+
+private void ofCurrent(String run, long number, Report.OfAttempt report, Consumer<Attempt> action) {
+attempts.current(run, number).ifPresentOrElse(action, () -> orphans.hold(run, number, report));
+}
+
+/** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
+private boolean takeOver(Host host, AttemptSpec spec) {
+Optional<Job> payer = runs.find(spec.task().run()).map(Run::payer).or(() -> drivers.find(spec.job()));
+if (payer.isEmpty() && drivers.undriven() > 0) {
+orphans.add(host, spec, now());
+return true;
+}
+return payer.isPresent() && attempts.adopt(spec, payer.get());
+}
+
+private void await(Job job, TaskSpec task) {
+runs.await(job, task, now()).tellSightings(job);
+orphans.take(task.run()).ifPresent(orphan -> {
+if (attempts.adopt(orphan.spec(), job)) {
+orphan.reports().forEach(report -> handleAttempt(orphan.host(), report));
+} else {
+orphan.drop();
+}
+});
+}
 
     private void withdraw(Job job, Run run) {
         if (runs.withdraw(job, run)) {

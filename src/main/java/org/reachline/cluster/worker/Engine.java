@@ -35,7 +35,8 @@ public interface Engine {
 
     long usedMemoryBytes();
 
-    long freeDiskBytes();
+    /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
+long freeDiskBytes();
 
     /** A job being driven. Its ending fails if this node could not drive it, and another perhaps can. */
     record Driver(CompletableFuture<JobEnding> ending, Runnable cancel) {}

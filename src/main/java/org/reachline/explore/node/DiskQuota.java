@@ -32,7 +32,7 @@ final class DiskQuota {
             // A disk that others have filled says so itself.
             if (room < bytes && held > MOST_BYTES_PER_LOOK) {
                 throw new NoVerdictException(
-                        NoVerdictException.Reason.OVER_BUDGET, "its files would take over half of a disk's room");
+                        NoVerdictException.Reason.DISK_FULL, "its files would take over half of a disk's room");
             }
             allowed = Math.min(room, MOST_BYTES_PER_LOOK);
         }

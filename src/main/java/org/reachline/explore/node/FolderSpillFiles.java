@@ -18,7 +18,7 @@ record FolderSpillFiles(RunFolders folders, String run, String prefix) implement
         }
         if (folders.folderOf(run).toFile().getUsableSpace() < SPARED_BYTES) {
             throw new NoVerdictException(
-                    NoVerdictException.Reason.OVER_BUDGET, "out of memory, and the disk is nearly full too");
+                    NoVerdictException.Reason.DISK_FULL, "out of memory, and the disk is nearly full too");
         }
     }
 

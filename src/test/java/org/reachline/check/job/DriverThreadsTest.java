@@ -13,9 +13,9 @@ final class DriverThreadsTest {
     void theStepOfAnOlderJobOvertakesThoseOfNewerOnes() {
         List<String> order = new ArrayList<>();
         try (DriverThreads threads = new DriverThreads(1)) {
-            Executor oldest = threads.forNextJob();
-            Executor middle = threads.forNextJob();
-            Executor newest = threads.forNextJob();
+            Executor oldest = threads.forNextJob(_ -> {});
+            Executor middle = threads.forNextJob(_ -> {});
+            Executor newest = threads.forNextJob(_ -> {});
             CompletableFuture<Void> queued = new CompletableFuture<>();
             oldest.execute(queued::join);
             newest.execute(() -> order.add("newest"));

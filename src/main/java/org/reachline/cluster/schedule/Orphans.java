@@ -1,0 +1,68 @@
+package org.reachline.cluster.schedule;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Report;
+
+/**
+ * The attempts of an earlier leader whose jobs have ended. Another job may share one, and ask for it once it has a driver
+ * again. So they run on for a while, and what they report is held.
+ */
+final class Orphans {
+    private static final long PATIENCE_MILLIS = 60_000;
+
+    /** An attempt, and what it has reported since it was found. */
+    record Orphan(Host host, AttemptSpec spec, long foundMillis, List<Report.OfAttempt> reports) {
+        void drop() {
+            host.send(new Order.DropAttempt(spec.task().run(), spec.number()));
+        }
+    }
+
+    private final Map<String, Orphan> byRun = new LinkedHashMap<>();
+
+    /** Of two attempts at one run, the first is kept. */
+    void add(Host host, AttemptSpec spec, long nowMillis) {
+        Orphan orphan = new Orphan(host, spec, nowMillis, new ArrayList<>());
+        if (byRun.putIfAbsent(spec.task().run(), orphan) != null) {
+            orphan.drop();
+        }
+    }
+
+    boolean has(String run) {
+        return byRun.containsKey(run);
+    }
+
+    /** Keeps a report if it is an orphan's. */
+    void hold(String run, long attempt, Report.OfAttempt report) {
+        Optional.ofNullable(byRun.get(run))
+                .filter(orphan -> orphan.spec().number() == attempt)
+                .ifPresent(orphan -> orphan.reports().add(report));
+    }
+
+    Optional<Orphan> take(String run) {
+        return Optional.ofNullable(byRun.remove(run));
+    }
+
+    /** Drops those that a node which is gone had a part in. */
+    void lose(Host host) {
+        dropIf(orphan -> orphan.spec().members().stream()
+                .anyMatch(member -> member.peer().name().equals(host.peer().name())));
+    }
+
+    /** Drops those that nobody has asked for in time. */
+    void review(long nowMillis) {
+        dropIf(orphan -> nowMillis - orphan.foundMillis() > PATIENCE_MILLIS);
+    }
+
+    private void dropIf(Predicate<Orphan> unwanted) {
+        List<Orphan> dropped = byRun.values().stream().filter(unwanted).toList();
+        dropped.forEach(Orphan::drop);
+        byRun.values().removeAll(dropped);
+    }
+}

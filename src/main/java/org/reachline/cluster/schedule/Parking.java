@@ -1,0 +1,99 @@
+package org.reachline.cluster.schedule;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * The jobs that have given their drivers' seats to others while they only wait. Their tasks run on, and they are read
+ * again when one ends.
+ *
+ * <p>The leader holds the tasks of every job that has started. So a job that has not yet started gets a seat in this way
+ * only if that is fair between owners, or from a job that adds no task of its own.
+ */
+final class Parking {
+    /** A driver that has been silent for this long, for each time that its job was read, is taken to be waiting. */
+    private static final long QUIET_MILLIS = 5_000;
+
+    private static final long MOST_QUIET_MILLIS = 60_000;
+
+    /** In case it was not, its job is read again after this long, which doubles each time. */
+    private static final long FIRST_REST_MILLIS = 60_000;
+
+    private static final int MOST_DOUBLINGS = 10;
+
+    /** To find no job takes a look at all. */
+    private static final long SEARCH_PAUSE_MILLIS = 500;
+
+    private static final Comparator<Job> BEST_LAST = Comparator.comparing(Parking::onlyShares)
+            .thenComparingInt(job -> job.owner.startedJobs())
+            .thenComparingLong(Job::sequence);
+
+    private final KeptReplies replies;
+    private final ToLongFunction<Job> millisToTimeLimit;
+    private final Map<Job, Long> wakeAtMillis = new LinkedHashMap<>();
+    private long searchAtMillis = Long.MIN_VALUE;
+
+    Parking(KeptReplies replies, ToLongFunction<Job> millisToTimeLimit) {
+        this.replies = replies;
+        this.millisToTimeLimit = millisToTimeLimit;
+    }
+
+    boolean holds(Job job) {
+        return wakeAtMillis.containsKey(job);
+    }
+
+    /** Chooses a job on one of these nodes that can give its seat to a waiting one. */
+    Optional<Job> yielder(Job waiter, List<Host> hosts, long nowMillis) {
+        if (nowMillis < searchAtMillis || !replies.hasRoom()) {
+            return Optional.empty();
+        }
+        int started = waiter.owner.startedJobs();
+        Optional<Job> best = hosts.stream()
+                .flatMap(host -> host.driven.stream())
+                .filter(job -> onlyWaits(job, nowMillis))
+                .filter(job -> waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
+                .max(BEST_LAST);
+        if (best.isEmpty()) {
+            searchAtMillis = nowMillis + SEARCH_PAUSE_MILLIS;
+        }
+        return best;
+    }
+
+    void add(Job job, long nowMillis) {
+        long restMillis = FIRST_REST_MILLIS << Math.min(MOST_DOUBLINGS, job.drives - 1);
+        wakeAtMillis.put(job, nowMillis + Math.min(restMillis, millisToTimeLimit.applyAsLong(job)));
+        job.owner.parkedJobs++;
+    }
+
+    /** Tells whether the job was here. */
+    boolean remove(Job job) {
+        boolean held = wakeAtMillis.remove(job) != null;
+        job.owner.parkedJobs -= held ? 1 : 0;
+        return held;
+    }
+
+    /** Takes out the jobs that need a driver again. */
+    List<Job> takeDue(long nowMillis) {
+        List<Job> due = wakeAtMillis.entrySet().stream()
+                .filter(parked -> parked.getKey().hasNews || nowMillis >= parked.getValue())
+                .map(Map.Entry::getKey)
+                .toList();
+        due.forEach(this::remove);
+        return due;
+    }
+
+    private boolean onlyWaits(Job job, long nowMillis) {
+        return !job.hasNews
+                && nowMillis - job.activeAtMillis >= Math.min(MOST_QUIET_MILLIS, QUIET_MILLIS * job.drives)
+                && job.awaited.stream().anyMatch(run -> run.confirmed)
+                && millisToTimeLimit.applyAsLong(job) > QUIET_MILLIS;
+    }
+
+    private static boolean onlyShares(Job job) {
+        return job.awaited.stream().noneMatch(run -> job.equals(run.payer()));
+    }
+}

@@ -109,9 +109,13 @@ final class Admission {
     private void startWaiting() {
         List<Grant> yielding =
                 needed.stream().filter(Preemption::yieldsToStarved).toList();
-        boolean imminent = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(
-yielding.stream().filter(grant -> Preemption.leavesSoon(grant, waiter)).toList())).isPresent();
-boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(yielding))
+        boolean imminent = starved.filter(waiter -> waiter.leastCores
+                        <= freeCores
+                                + Grant.coresOf(yielding.stream()
+                                        .filter(grant -> Preemption.leavesSoon(grant, waiter))
+                                        .toList()))
+                .isPresent();
+        boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(yielding))
                 .map(waiter -> !startInPlaceOf(waiter, yielding))
                 .orElse(false);
         int keptCores = gathering ? Math.max(0, freeCores) : 0;
@@ -129,8 +133,8 @@ boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Gr
             }
         }
         if (!imminent) {
-leftOut.stream().findFirst().ifPresent(this::preemptFor);
-}
+            leftOut.stream().findFirst().ifPresent(this::preemptFor);
+        }
     }
 
     private void startCritical() {

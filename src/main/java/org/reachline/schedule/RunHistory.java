@@ -70,11 +70,11 @@ public final class RunHistory {
     /** Takes the latest progress of its attempt. Until that has caught up with the former one, the former's counts. */
     public void observe(Progress progress, long nowMillis) {
         if (advanced(progress)) {
-unchangedMillis = 0;
-advancedCpuMillis = progress.cpuMillis();
-} else {
-unchangedMillis += Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
-}
+            unchangedMillis = 0;
+            advancedCpuMillis = progress.cpuMillis();
+        } else {
+            unchangedMillis += Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+        }
         observedAtMillis = nowMillis;
         reported = progress;
         meter.observe(progress, heldCores, nowMillis);
@@ -102,11 +102,11 @@ unchangedMillis += Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
     }
 
     /** Returns for how long it has been running, or waiting. */
-public long stateMillis(long nowMillis) {
-return nowMillis - stateSinceMillis;
-}
+    public long stateMillis(long nowMillis) {
+        return nowMillis - stateSinceMillis;
+    }
 
-/** Whether its attempt has missed its deadline for progress. */
+    /** Whether its attempt has missed its deadline for progress. */
     public boolean stuck() {
         return unchangedMillis > allowedMillis();
     }
@@ -135,16 +135,17 @@ return nowMillis - stateSinceMillis;
                 leastCores,
                 heldCores,
                 lostCores <= mostCores ? lostCores : 0,
-                stateMillis(nowMillis), nowMillis - steadySinceMillis);
+                stateMillis(nowMillis),
+                nowMillis - steadySinceMillis);
     }
 
     private long allowedMillis() {
-return reported.phase() == Phase.RESTORING ? DEADLINES_TO_RESTORE * deadlineMillis : deadlineMillis;
-}
+        return reported.phase() == Phase.RESTORING ? DEADLINES_TO_RESTORE * deadlineMillis : deadlineMillis;
+    }
 
-private boolean advanced(Progress progress) {
-long workMillis = Math.clamp(WORK_MILLIS_PER_CORE * heldCores, WORK_MILLIS_PER_CORE, MOST_WORK_MILLIS);
-return Math.abs(progress.cpuMillis() - advancedCpuMillis) >= workMillis
+    private boolean advanced(Progress progress) {
+        long workMillis = Math.clamp(WORK_MILLIS_PER_CORE * heldCores, WORK_MILLIS_PER_CORE, MOST_WORK_MILLIS);
+        return Math.abs(progress.cpuMillis() - advancedCpuMillis) >= workMillis
                 || progress.states() != reported.states()
                 || progress.frontier() != reported.frontier()
                 || progress.phase() != reported.phase();

@@ -72,8 +72,9 @@ public final class DriverThreads implements AutoCloseable {
             polled = false;
             silentLooks = silent;
             if (silent == STUCK_LOOKS) {
-                onStuck.accept(new IllegalStateException("no progress for %d s while reading the model or joining its answers"
-                        .formatted(LOOK.multipliedBy(STUCK_LOOKS).toSeconds())));
+                onStuck.accept(
+                        new IllegalStateException("no progress for %d s while reading the model or joining its answers"
+                                .formatted(LOOK.multipliedBy(STUCK_LOOKS).toSeconds())));
             }
         }
     }
@@ -120,7 +121,10 @@ public final class DriverThreads implements AutoCloseable {
 
     private void look() {
         running.forEach(Step::look);
-        int size = threads + (int) running.stream().filter(step -> step.looks >= LONG_LOOKS).count();
+        int size = threads
+                + (int) running.stream()
+                        .filter(step -> step.looks >= LONG_LOOKS)
+                        .count();
         if (size > pool.getCorePoolSize()) {
             pool.setMaximumPoolSize(size);
             pool.setCorePoolSize(size);

@@ -55,12 +55,14 @@ public final class LocalJob implements Job {
             result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
         } catch (RuntimeException | Error failure) {
             ranOutOfHeap = failure instanceof OutOfMemoryError;
-            fail(failure); } }
+            fail(failure);
+        }
+    }
 
-/** Ends it as failed, whatever its steps are doing. */
-public void fail(Throwable cause) {
-result.complete(label.unanswered(Status.FAILED, Failures.describe(cause)));
-}
+    /** Ends it as failed, whatever its steps are doing. */
+    public void fail(Throwable cause) {
+        result.complete(label.unanswered(Status.FAILED, Failures.describe(cause)));
+    }
 
     /** Tells whether it has failed because the heap was full while it read its model or joined its answers. */
     public boolean ranOutOfHeap() {

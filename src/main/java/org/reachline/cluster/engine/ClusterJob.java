@@ -1,10 +1,10 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.check.job.DriverThreads;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -12,6 +12,7 @@ import org.reachline.check.Against;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.JobEnding;
@@ -32,8 +33,8 @@ final class ClusterJob {
     private final Executor steps;
     private final Supplier<Sources> sources;
     private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
-private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
-private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
+    private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
+    private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
     ClusterJob(JobSpec spec, ClusterRunner runner, DriverThreads threads) {
         this.spec = spec;
@@ -44,13 +45,17 @@ private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(
     }
 
     Engine.Driver start(Duration age) {
-        var _ = check(sources, age, spec.options()).thenCompose(this::compare).thenApply(JobEnding::of)
-.thenApply(ending::complete).exceptionally(ending::completeExceptionally);
-var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
-if (spec.options().timeLimitMillis() > 0) {
-// If the sources cannot be read, the model's own check says so.
-var _ = CompletableFuture.runAsync(() -> Optional.ofNullable(sources.get().against()).ifPresent(_ -> oldResult.get()), steps);
-}
+        var _ = check(sources, age, spec.options())
+                .thenCompose(this::compare)
+                .thenApply(JobEnding::of)
+                .thenApply(ending::complete)
+                .exceptionally(ending::completeExceptionally);
+        var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
+        if (spec.options().timeLimitMillis() > 0) {
+            // If the sources cannot be read, the model's own check says so.
+            var _ = CompletableFuture.runAsync(
+                    () -> Optional.ofNullable(sources.get().against()).ifPresent(_ -> oldResult.get()), steps);
+        }
         return new Engine.Driver(ending, () -> cancelled.complete(null));
     }
 
@@ -58,11 +63,15 @@ var _ = CompletableFuture.runAsync(() -> Optional.ofNullable(sources.get().again
         Sources old = Against.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : oldResult.get().thenApply(earlier -> Against.add(own, earlier, sources.get())); }
+                : oldResult.get().thenApply(earlier -> Against.add(own, earlier, sources.get()));
+    }
 
-private CompletableFuture<Result> checkOld() {
-return check(() -> requireNonNull(sources.get().against()), Duration.ZERO, spec.options().withoutFailFast());
-}
+    private CompletableFuture<Result> checkOld() {
+        return check(
+                () -> requireNonNull(sources.get().against()),
+                Duration.ZERO,
+                spec.options().withoutFailFast());
+    }
 
     /** Completes on the job's executor. A full heap fails the future, since another node may have room. */
     private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {

@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.cluster.protocol.LongTraces;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -9,6 +8,7 @@ import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskStarter;
 import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.LongTraces;
 import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -104,7 +104,11 @@ final class PlannedAttempt implements Engine.Coordinator {
     private TaskEnding answered(Answer answer) {
         Packed packed = Packed.ofCargo(attempt.afterFailure() ? answer : withoutResumption(answer));
         if (packed.size() > Message.MAX_CARGO_BYTES) {
-            return LongTraces.fewer(answer).map(this::answered).orElseGet(() -> new TaskEnding.NoVerdict(NoVerdictException.Reason.OVER_BUDGET, "its answer is too large for the cluster to pass on"));
+            return LongTraces.fewer(answer)
+                    .map(this::answered)
+                    .orElseGet(() -> new TaskEnding.NoVerdict(
+                            NoVerdictException.Reason.OVER_BUDGET,
+                            "its answer is too large for the cluster to pass on"));
         }
         return new TaskEnding.Answered(answer.outcome().work().exploredStates(), packed);
     }

@@ -70,7 +70,7 @@ public final class Desk {
                 lead.environment().nowMillis() + (ledger.newest().findAny().isPresent() ? REBOOT.toMillis() : 0);
         this.onAdmission = onAdmission;
         ledger.whenAnyEnds(this::wake);
-ledger.newest().filter(entry -> !entry.ended().isDone()).forEach(this::recordWhenEnded);
+        ledger.newest().filter(entry -> !entry.ended().isDone()).forEach(this::recordWhenEnded);
     }
 
     /** Completes with the job's id once it is durable. */
@@ -195,10 +195,10 @@ ledger.newest().filter(entry -> !entry.ended().isDone()).forEach(this::recordWhe
     }
 
     private void recordWhenEnded(LedgerEntry entry) {
-var _ = entry.ended().thenAccept(end -> recordEnd(entry.job(), end));
-}
+        var _ = entry.ended().thenAccept(end -> recordEnd(entry.job(), end));
+    }
 
-private void recordEnd(JobRecord job, EndRecord.Brief end) {
+    private void recordEnd(JobRecord job, EndRecord.Brief end) {
         Duration took = Duration.ofMillis(end.endedUptimeMillis() - job.submittedUptimeMillis());
         lead.meters()
                 .timer("reachline.jobs.ended", "status", end.status().word())

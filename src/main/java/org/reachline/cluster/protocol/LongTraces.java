@@ -10,10 +10,10 @@ import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.model.Move;
 import org.reachline.task.Outcome;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
-import org.reachline.model.Move;
 
 /** Leaves out the longest traces of what is too large for the cluster to pass on or store. All else stays. */
 public final class LongTraces {
@@ -30,9 +30,19 @@ public final class LongTraces {
             return found;
         });
         long largest = sizes.getMax();
-        return largest <= 0 ? Optional.empty() : Optional.of(map(result, found -> characters(found) > largest / 2
-                ? new Counterexample(found.kind(), found.invariant(), found.property(), found.configuration(), List.of(), WHY)
-                : found));
+        return largest <= 0
+                ? Optional.empty()
+                : Optional.of(map(
+                        result,
+                        found -> characters(found) > largest / 2
+                                ? new Counterexample(
+                                        found.kind(),
+                                        found.invariant(),
+                                        found.property(),
+                                        found.configuration(),
+                                        List.of(),
+                                        WHY)
+                                : found));
     }
 
     /** The same for an answer to a task. */
@@ -40,17 +50,26 @@ public final class LongTraces {
         Outcome whole = answer.outcome();
         long largest = Stream.concat(
                         whole.witnesses().stream().map(Witness::moves),
-                        whole.verdicts().stream().flatMap(verdict -> Stream.ofNullable(verdict.trace())).map(Verdict.Trace::moves))
-                .mapToLong(LongTraces::size).max().orElse(0);
+                        whole.verdicts().stream()
+                                .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
+                                .map(Verdict.Trace::moves))
+                .mapToLong(LongTraces::size)
+                .max()
+                .orElse(0);
         List<Witness> witnesses = whole.witnesses().stream()
-                .map(witness -> size(witness.moves()) > largest / 2 ? witness.withoutMoves() : witness).toList();
+                .map(witness -> size(witness.moves()) > largest / 2 ? witness.withoutMoves() : witness)
+                .toList();
         List<Verdict> verdicts = whole.verdicts().stream()
                 .map(verdict -> verdict.trace() != null && size(verdict.trace().moves()) > largest / 2
-                        ? new Verdict(verdict.holds(), verdict.value(), Verdict.Trace.leftOut(Witness.Path.TOO_LONG)) : verdict)
+                        ? new Verdict(verdict.holds(), verdict.value(), Verdict.Trace.leftOut(Witness.Path.TOO_LONG))
+                        : verdict)
                 .toList();
-        Outcome shorter = new Outcome(whole.complete(), whole.shares(), witnesses, whole.work(), verdicts, whole.knowsTimeLocks());
-        return largest == 0 ? Optional.empty()
-                : Optional.of(new Answer(shorter, answer.source(), answer.components(), answer.changed(), answer.restored()));
+        Outcome shorter = new Outcome(
+                whole.complete(), whole.shares(), witnesses, whole.work(), verdicts, whole.knowsTimeLocks());
+        return largest == 0
+                ? Optional.empty()
+                : Optional.of(
+                        new Answer(shorter, answer.source(), answer.components(), answer.changed(), answer.restored()));
     }
 
     private static long size(List<Move> moves) {
@@ -58,31 +77,67 @@ public final class LongTraces {
     }
 
     private static long characters(Counterexample found) {
-        return found.trace().size() + found.trace().stream()
-                .flatMap(entry -> entry.fire() == null ? Stream.ofNullable(entry.switchName()) : entry.fire().stream())
-                .mapToLong(String::length).sum();
+        return found.trace().size()
+                + found.trace().stream()
+                        .flatMap(entry ->
+                                entry.fire() == null ? Stream.ofNullable(entry.switchName()) : entry.fire().stream())
+                        .mapToLong(String::length)
+                        .sum();
     }
 
     private static Result map(Result result, UnaryOperator<Counterexample> change) {
         return switch (result) {
-            case Result.Complete it -> new Result.Complete(it.model(), it.job(), it.states(), it.edges(), it.deadlock(),
-                    it.configurations().stream().map(one -> map(one, change)).toList(),
-                    it.properties().stream().map(one -> map(one, change)).toList(),
-                    it.undecided(), it.warnings(), it.work(), it.against());
-            case Result.Stopped it -> new Result.Stopped(it.model(), it.job(), change.apply(it.counterexample()), it.work(), it.against());
-            case Result.Unanswered it -> new Result.Unanswered(it.model(), it.job(), it.status(), it.error(),
-                    it.counterexamples().stream().map(change).toList(), it.against());
+            case Result.Complete it ->
+                new Result.Complete(
+                        it.model(),
+                        it.job(),
+                        it.states(),
+                        it.edges(),
+                        it.deadlock(),
+                        it.configurations().stream()
+                                .map(one -> map(one, change))
+                                .toList(),
+                        it.properties().stream().map(one -> map(one, change)).toList(),
+                        it.undecided(),
+                        it.warnings(),
+                        it.work(),
+                        it.against());
+            case Result.Stopped it ->
+                new Result.Stopped(it.model(), it.job(), change.apply(it.counterexample()), it.work(), it.against());
+            case Result.Unanswered it ->
+                new Result.Unanswered(
+                        it.model(),
+                        it.job(),
+                        it.status(),
+                        it.error(),
+                        it.counterexamples().stream().map(change).toList(),
+                        it.against());
             case Result.Pending it -> it;
         };
     }
 
     private static ConfigurationResult map(ConfigurationResult it, UnaryOperator<Counterexample> change) {
-        return new ConfigurationResult(it.name(), it.states(), it.edges(), it.deadlock(), it.deadlockAllowed(), it.violated(),
-                it.counterexamples().stream().map(change).toList(), it.reuse());
+        return new ConfigurationResult(
+                it.name(),
+                it.states(),
+                it.edges(),
+                it.deadlock(),
+                it.deadlockAllowed(),
+                it.violated(),
+                it.counterexamples().stream().map(change).toList(),
+                it.reuse());
     }
 
     private static PropertyResult map(PropertyResult it, UnaryOperator<Counterexample> change) {
-        return new PropertyResult(it.name(), it.holds(), it.value(), it.counterexample() == null ? null : change.apply(it.counterexample()),
-                it.configuration(), it.subject(), it.location(), it.message(), it.further().stream().map(one -> map(one, change)).toList());
+        return new PropertyResult(
+                it.name(),
+                it.holds(),
+                it.value(),
+                it.counterexample() == null ? null : change.apply(it.counterexample()),
+                it.configuration(),
+                it.subject(),
+                it.location(),
+                it.message(),
+                it.further().stream().map(one -> map(one, change)).toList());
     }
 }

@@ -1,7 +1,7 @@
 package org.reachline.cluster.protocol;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,9 +11,9 @@ import org.reachline.store.Cbor;
 /** Compressed bytes that the leader stores and passes on without opening them. */
 public record Packed(byte[] bytes) {
     /** The widest that a decoder takes by default. */
-private static final int WIDEST_WINDOW_BITS = 27;
+    private static final int WIDEST_WINDOW_BITS = 27;
 
-public static Packed of(byte[] plain) {
+    public static Packed of(byte[] plain) {
         return new Packed(Zstd.compress(plain));
     }
 
@@ -22,18 +22,18 @@ public static Packed of(byte[] plain) {
     }
 
     /** Packs a value for one message. If it is large, repeats that lie far apart are sought too, as in a long trace. */
-public static Packed ofCargo(Object value) {
-byte[] plain = Cbor.write(value);
-Packed quick = of(plain);
-if (quick.size() <= Message.MAX_CARGO_BYTES / 2) {
-return quick;
-}
-try (ZstdCompressCtx context = new ZstdCompressCtx()) {
-return new Packed(context.setLong(WIDEST_WINDOW_BITS).compress(plain));
-}
-}
+    public static Packed ofCargo(Object value) {
+        byte[] plain = Cbor.write(value);
+        Packed quick = of(plain);
+        if (quick.size() <= Message.MAX_CARGO_BYTES / 2) {
+            return quick;
+        }
+        try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+            return new Packed(context.setLong(WIDEST_WINDOW_BITS).compress(plain));
+        }
+    }
 
-public byte[] unpack() {
+    public byte[] unpack() {
         return Zstd.decompress(bytes, Math.toIntExact(plainSize()));
     }
 

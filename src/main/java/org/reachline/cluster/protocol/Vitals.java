@@ -10,6 +10,6 @@ import org.reachline.task.Progress;
  * @param progress of the attempts that it coordinates, by their numbers
  */
 public record Vitals(long usedMemoryBytes, long freeDiskBytes, Map<Long, Progress> progress) {
-/** The disk has not answered for so long that the node's work had better move. */
-public static final long DISK_HANGS = -1;
+    /** The disk has not answered for so long that the node's work had better move. */
+    public static final long DISK_HANGS = -1;
 }

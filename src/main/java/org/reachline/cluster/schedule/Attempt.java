@@ -33,10 +33,10 @@ final class Attempt {
     }
 
     List<Host> hosts() {
-return seats.stream().map(Seat::host).toList();
-}
+        return seats.stream().map(Seat::host).toList();
+    }
 
-int cores() {
+    int cores() {
         return cores;
     }
 

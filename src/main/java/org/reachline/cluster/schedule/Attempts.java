@@ -1,10 +1,10 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Comparator;
-import java.util.Collections;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -35,9 +35,9 @@ final class Attempts {
     private static final long SUSPENSION_MILLIS = 60_000;
 
     /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
-private static final long EXPLAINING_MILLIS = 15_000;
+    private static final long EXPLAINING_MILLIS = 15_000;
 
-private final Environment environment;
+    private final Environment environment;
     private final Fleet fleet;
     private final Runs runs;
     private final ActivityLog log;
@@ -107,7 +107,7 @@ private final Environment environment;
         for (Attempt attempt : List.copyOf(all())) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
-attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
+            attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
@@ -134,8 +134,8 @@ attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
 
     void commit(Attempt attempt, Report.Commit commit) {
         if (attempt.run.retries.checkpointed(attempt.progress.states())) {
-attempt.run.suspicion.progressed();
-}
+            attempt.run.suspicion.progressed();
+        }
         CheckpointLedger.Mark mark =
                 new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
         environment.when(
@@ -162,44 +162,47 @@ attempt.run.suspicion.progressed();
     }
 
     /** Tells whether a node has, or has just had, a part in a run under which another was lost before. */
-boolean ranSuspectsOn(Host host) {
-return runs.all().stream().anyMatch(run -> run.suspicion.any() && run.formerHosts.contains(host));
-}
+    boolean ranSuspectsOn(Host host) {
+        return runs.all().stream().anyMatch(run -> run.suspicion.any() && run.formerHosts.contains(host));
+    }
 
-/** Restarts, on the other nodes, all that ran on a node that is gone. If its loss is {@code unexplained}, it excuses the other runs. */
-void lose(Host host, boolean unexplained) {
-long nowMillis = environment.nowMillis();
-String cause = "node " + host.peer().name() + " was lost";
-for (Run run : List.copyOf(runs.all())) {
-Attempt attempt = run.attempt;
-Run.Broken broken = run.broken;
-boolean explains = broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
-if (explains) {
-run.broken = null;
-run.retries.memberLost(nowMillis);
-}
-if (attempt != null && host.attempts.containsKey(attempt)) {
-run.suspicion.blame(nowMillis - attempt.startedMillis, attempt.seats().size() == 1, nowMillis);
-fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
-} else if (broken != null && explains) {
-run.suspicion.blame(broken.ageMillis(), false, nowMillis);
-} else {
-if (unexplained) {
-run.suspicion.excuseOne();
-}
-continue;
-}
-judge(run, cause);
-}
-}
+    /** Restarts, on the other nodes, all that ran on a node that is gone. If its loss is {@code unexplained}, it excuses the other runs. */
+    void lose(Host host, boolean unexplained) {
+        long nowMillis = environment.nowMillis();
+        String cause = "node " + host.peer().name() + " was lost";
+        for (Run run : List.copyOf(runs.all())) {
+            Attempt attempt = run.attempt;
+            Run.Broken broken = run.broken;
+            boolean explains = broken != null
+                    && broken.hosts().contains(host)
+                    && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
+            if (explains) {
+                run.broken = null;
+                run.retries.memberLost(nowMillis);
+            }
+            if (attempt != null && host.attempts.containsKey(attempt)) {
+                run.suspicion.blame(
+                        nowMillis - attempt.startedMillis, attempt.seats().size() == 1, nowMillis);
+                fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
+            } else if (broken != null && explains) {
+                run.suspicion.blame(broken.ageMillis(), false, nowMillis);
+            } else {
+                if (unexplained) {
+                    run.suspicion.excuseOne();
+                }
+                continue;
+            }
+            judge(run, cause);
+        }
+    }
 
-/** Restarts, on the other nodes, all that runs on a node whose disk hangs. */
-void relieve(Host host) {
-String cause = "the disk of node " + host.peer().name() + " does not answer";
-for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
-fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
-}
-}
+    /** Restarts, on the other nodes, all that runs on a node whose disk hangs. */
+    void relieve(Host host) {
+        String cause = "the disk of node " + host.peer().name() + " does not answer";
+        for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
+            fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
+        }
+    }
 
     /** Ends an attempt at once, on all its members. Its run waits for another, which starts from the last checkpoint. */
     void stop(Attempt attempt, String how) {
@@ -215,34 +218,39 @@ fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, new TaskEnding.Interrupted(ca
     }
 
     private void judge(Run run, String lastCause) {
-if (run.suspicion.exhausted()) {
-Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, "ended without a verdict"));
-runs.finish(run, run.payer(), new TaskEnding.Interrupted(lastCause));
-} else if (run.suspicion.confined()) {
-LOG.warn("A task of job {} may be what ends its nodes, and is kept from the catalog's members", run.payer().id());
-}
-}
+        if (run.suspicion.exhausted()) {
+            Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, "ended without a verdict"));
+            runs.finish(run, run.payer(), new TaskEnding.Interrupted(lastCause));
+        } else if (run.suspicion.confined()) {
+            LOG.warn(
+                    "A task of job {} may be what ends its nodes, and is kept from the catalog's members",
+                    run.payer().id());
+        }
+    }
 
-private void broke(Attempt attempt, String cause, TaskEnding ending) {
-long nowMillis = environment.nowMillis();
-attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
-fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
-}
+    private void broke(Attempt attempt, String cause, TaskEnding ending) {
+        long nowMillis = environment.nowMillis();
+        attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
+        fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
+    }
 
-/** The next attempts do without the member that has least room, if another node has twice as much. */
-private void ranOutOfDisk(Attempt attempt, String cause, TaskEnding ending) {
-Run run = attempt.run;
-Host fullest = Collections.min(attempt.hosts(), Comparator.comparingLong(host -> host.vitals.freeDiskBytes()));
-boolean elsewhere = fullest.hasDisk() && run.roomyAmong(fleet.largestGroup()).stream()
-.anyMatch(host -> host.vitals.freeDiskBytes() / 2 > fullest.vitals.freeDiskBytes())
-&& run.cramped.add(fullest.peer().name());
-fail(attempt, elsewhere ? RetryPolicy.Kind.DISK_TOO_SMALL : RetryPolicy.Kind.DISK_FULL, cause, ending);
-}
+    /** The next attempts do without the member that has least room, if another node has twice as much. */
+    private void ranOutOfDisk(Attempt attempt, String cause, TaskEnding ending) {
+        Run run = attempt.run;
+        Host fullest = Collections.min(attempt.hosts(), Comparator.comparingLong(host -> host.vitals.freeDiskBytes()));
+        boolean elsewhere = fullest.hasDisk()
+                && run.roomyAmong(fleet.largestGroup()).stream()
+                        .anyMatch(host -> host.vitals.freeDiskBytes() / 2 > fullest.vitals.freeDiskBytes())
+                && run.cramped.add(fullest.peer().name());
+        fail(attempt, elsewhere ? RetryPolicy.Kind.DISK_TOO_SMALL : RetryPolicy.Kind.DISK_FULL, cause, ending);
+    }
 
-/** A run that fits in none of the present nodes fails only once no others are expected back. */
+    /** A run that fits in none of the present nodes fails only once no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
-        boolean moreNodes = attempt.seats().size() < run.roomyAmong(fleet.largestGroup()).size() || fleet.awaitsNodes(environment.nowMillis());
+        boolean moreNodes =
+                attempt.seats().size() < run.roomyAmong(fleet.largestGroup()).size()
+                        || fleet.awaitsNodes(environment.nowMillis());
         boolean again = run.retries.runOutOfMemory(attempt, moreNodes && run.mayTakeMoreNodes());
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");

@@ -1,9 +1,9 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.schedule.Allocator;
 import org.reachline.schedule.Capacity;
@@ -42,10 +42,11 @@ final class CoreSharing {
         List<Run> sized = new ArrayList<>();
         List<Run> spread = new ArrayList<>();
         for (Run run : runs.all()) {
-            if (run.attempt == null && run.allowedAmong(usable, fleet, nowMillis).isEmpty()) {
-continue;
-}
-if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
+            if (run.attempt == null
+                    && run.allowedAmong(usable, fleet, nowMillis).isEmpty()) {
+                continue;
+            }
+            if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
                 (run.spread() > 0 ? spread : sized).add(run);
             } else if (run.spread() == 0
                     && (run.attempt == null ? run.retries.pausing(nowMillis) : !run.attempt.suspended())) {
@@ -53,15 +54,19 @@ if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes
             }
         }
         Set<Host> kept = spreadRuns.start(spread, usable, nowMillis);
-List<Host> left = kept.isEmpty() ? usable : usable.stream().filter(host -> !kept.contains(host)).toList();
-if (!left.isEmpty()) {
-sized.removeIf(run -> run.attempt != null && run.attempt.suspended());
-allocate(sized, left, nowMillis);
-}
-}
+        List<Host> left = kept.isEmpty()
+                ? usable
+                : usable.stream().filter(host -> !kept.contains(host)).toList();
+        if (!left.isEmpty()) {
+            sized.removeIf(run -> run.attempt != null && run.attempt.suspended());
+            allocate(sized, left, nowMillis);
+        }
+    }
 
-private void allocate(List<Run> sized, List<Host> usable, long nowMillis) {
-List<Demand> demands = sized.stream().map(run -> run.demand(mostCores(run, usable, nowMillis), nowMillis)).toList();
+    private void allocate(List<Run> sized, List<Host> usable, long nowMillis) {
+        List<Demand> demands = sized.stream()
+                .map(run -> run.demand(mostCores(run, usable, nowMillis), nowMillis))
+                .toList();
         Capacity capacity = capacity(usable, demands);
         int[] cores = Allocator.allocate(demands, capacity);
         IntStream.range(0, cores.length)
@@ -70,12 +75,12 @@ List<Demand> demands = sized.stream().map(run -> run.demand(mostCores(run, usabl
                 .filter(change -> !change.run().retries.pausing(nowMillis))
                 .sorted(Change.ORDER)
                 .forEach(change -> apply(change, usable, capacity, nowMillis));
-}
+    }
 
-private int mostCores(Run run, List<Host> usable, long nowMillis) {
-List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
-return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, Host.coresOf(allowed));
-}
+    private int mostCores(Run run, List<Host> usable, long nowMillis) {
+        List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
+        return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, Host.coresOf(allowed));
+    }
 
     /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
     private static Capacity capacity(List<Host> usable, List<Demand> demands) {
@@ -89,14 +94,17 @@ return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, Host.co
     }
 
     private void apply(Change change, List<Host> usable, Capacity capacity, long nowMillis) {
-Run run = change.run();
-Attempt attempt = run.attempt;
-List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
-if (attempt == null) {
-List<Seat> seats = allowed.isEmpty() ? List.of() : Placement.forStart(
-                    run,
-                    change.cores(),
-                    Math.min(change.cores(), change.demand().coresForMemory(capacity)), allowed);
+        Run run = change.run();
+        Attempt attempt = run.attempt;
+        List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
+        if (attempt == null) {
+            List<Seat> seats = allowed.isEmpty()
+                    ? List.of()
+                    : Placement.forStart(
+                            run,
+                            change.cores(),
+                            Math.min(change.cores(), change.demand().coresForMemory(capacity)),
+                            allowed);
             if (!seats.isEmpty()) {
                 attempts.start(run, seats, usable);
             }

@@ -1,17 +1,17 @@
 package org.reachline.cluster.schedule;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
@@ -35,7 +35,7 @@ final class Drivers {
     private static final int USUAL_DRIVERS = 48;
 
     /** A driver that has only waited for this long is not what has ended its node. */
-private static final long BLAMELESS_MILLIS = 180_000;
+    private static final long BLAMELESS_MILLIS = 180_000;
 
     /** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
     private static final long RETRY_ALONE_MILLIS = 3_000;
@@ -45,11 +45,12 @@ private static final long BLAMELESS_MILLIS = 180_000;
             .thenComparingInt(host -> -host.freeCores());
 
     private static final Comparator<Job> IN_TURN = Comparator.<Job, Boolean>comparing(job -> job.drives == 0)
-.thenComparingInt(job -> job.owner.startedJobs()).thenComparingLong(Job::sequence);
+            .thenComparingInt(job -> job.owner.startedJobs())
+            .thenComparingLong(Job::sequence);
 
-private final JobLedger ledger;
-private final Fleet fleet;
-private final Parking parking;
+    private final JobLedger ledger;
+    private final Fleet fleet;
+    private final Parking parking;
     private final Environment environment;
     private final Map<String, Job> jobs = new LinkedHashMap<>();
     private final Map<String, Owner> owners = new LinkedHashMap<>();
@@ -58,8 +59,8 @@ private final Parking parking;
     private int undriven;
 
     Drivers(JobLedger ledger, Environment environment, Fleet fleet, KeptReplies replies) {
-this.fleet = fleet;
-parking = new Parking(replies, _ -> Long.MAX_VALUE);
+        this.fleet = fleet;
+        parking = new Parking(replies, _ -> Long.MAX_VALUE);
         this.environment = environment;
         this.ledger = ledger;
     }
@@ -77,11 +78,11 @@ parking = new Parking(replies, _ -> Long.MAX_VALUE);
     }
 
     /** Whether a job has a driver, or needs none just now. */
-boolean underWay(Job job) {
-return job.driver != null || parking.holds(job);
-}
+    boolean underWay(Job job) {
+        return job.driver != null || parking.holds(job);
+    }
 
-Job add(LedgerEntry entry) {
+    Job add(LedgerEntry entry) {
         Owner owner = owners.computeIfAbsent(entry.job().owner(), _ -> new Owner());
         Job job = new Job(entry, owner);
         jobs.put(job.id(), job);
@@ -93,12 +94,12 @@ Job add(LedgerEntry entry) {
 
     void remove(Job job) {
         if (job.driver != null) {
-drop(job);
-}
+            drop(job);
+        }
         if (!parking.remove(job)) {
-dequeue(job);
-}
-jobs.remove(job.id());
+            dequeue(job);
+        }
+        jobs.remove(job.id());
         failures.remove(job);
         if (--job.owner.jobs == 0) {
             owners.remove(job.entry.job().owner());
@@ -118,74 +119,77 @@ jobs.remove(job.id());
         }
         List<Host> usable = new ArrayList<>(candidates.get());
         reservedUntilMillis.keySet().forEach(usable::remove);
-Set<Job> passedOver = new HashSet<>();
-for (Job job; !usable.isEmpty() && (job = next(passedOver).orElse(null)) != null; ) {
-List<Host> allowed = job.suspicion.mayStartOn(usable, 1, fleet, environment.nowMillis());
-Host host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
-if (host == null && allowed.size() == usable.size()) {
-return;
-} else if (host == null) {
-passedOver.add(job);
-continue;
-}
-if (failures.containsKey(job)) {
-reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS);
-usable.remove(host);
-}
-assign(job, host);
-JobRecord record = job.entry.job();
-host.send(new Order.Drive(ledger.spec(record), ledger.ageMillis(record)));
-}
-}
+        Set<Job> passedOver = new HashSet<>();
+        for (Job job; !usable.isEmpty() && (job = next(passedOver).orElse(null)) != null; ) {
+            List<Host> allowed = job.suspicion.mayStartOn(usable, 1, fleet, environment.nowMillis());
+            Host host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
+            if (host == null && allowed.size() == usable.size()) {
+                return;
+            } else if (host == null) {
+                passedOver.add(job);
+                continue;
+            }
+            if (failures.containsKey(job)) {
+                reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS);
+                usable.remove(host);
+            }
+            assign(job, host);
+            JobRecord record = job.entry.job();
+            host.send(new Order.Drive(ledger.spec(record), ledger.ageMillis(record)));
+        }
+    }
 
-/** Takes in the passing of time, and the replies that jobs have had. */
-void review() {
-long nowMillis = environment.nowMillis();
-parking.takeDue(nowMillis).forEach(this::requeue);
-for (Host host : fleet.all()) {
-for (Job job : host.driven) {
-job.activeAtMillis = job.hasNews ? nowMillis : job.activeAtMillis;
-job.hasNews = false;
-job.suspicion.survived(nowMillis - job.drivenAtMillis);
-if (!job.awaited.isEmpty() && nowMillis - job.activeAtMillis > BLAMELESS_MILLIS) {
-job.suspicion.progressed();
-}
-}
-}
-}
+    /** Takes in the passing of time, and the replies that jobs have had. */
+    void review() {
+        long nowMillis = environment.nowMillis();
+        parking.takeDue(nowMillis).forEach(this::requeue);
+        for (Host host : fleet.all()) {
+            for (Job job : host.driven) {
+                job.activeAtMillis = job.hasNews ? nowMillis : job.activeAtMillis;
+                job.hasNews = false;
+                job.suspicion.survived(nowMillis - job.drivenAtMillis);
+                if (!job.awaited.isEmpty() && nowMillis - job.activeAtMillis > BLAMELESS_MILLIS) {
+                    job.suspicion.progressed();
+                }
+            }
+        }
+    }
 
     /** Takes a job from a driver that has broken down, and has it driven again unless it keeps doing that. */
     void fail(Job job, String cause) {
         Host host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
         if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host)) {
-drop(job);
+            drop(job);
         } else {
             ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause);
         }
     }
 
-/** Puts the jobs of a node that is gone at the front of their owners' queues. If its loss is {@code unexplained}, it excuses the other jobs. */
-void lose(Host host, boolean unexplained) {
-if (unexplained) {
-jobs.values().forEach(job -> job.suspicion.excuseOne());
-}
-for (Job job : List.copyOf(host.driven).reversed()) {
-unassign(job, host);
-job.suspicion.blame(environment.nowMillis() - job.drivenAtMillis, true, environment.nowMillis());
-// Tasks that are under way may yet bring it further.
-if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(run -> run.confirmed)) {
-ledger.abandon(job.entry, Status.FAILED, "gave up after " + Suspicion.MOST_LOSSES + " nodes were lost while they ran this job");
-} else if (job.suspicion.confined()) {
-LOG.warn("Job {} may be what ends its nodes, and is kept from the catalog's members", job.id());
-}
-}
-}
+    /** Puts the jobs of a node that is gone at the front of their owners' queues. If its loss is {@code unexplained}, it excuses the other jobs. */
+    void lose(Host host, boolean unexplained) {
+        if (unexplained) {
+            jobs.values().forEach(job -> job.suspicion.excuseOne());
+        }
+        for (Job job : List.copyOf(host.driven).reversed()) {
+            unassign(job, host);
+            job.suspicion.blame(environment.nowMillis() - job.drivenAtMillis, true, environment.nowMillis());
+            // Tasks that are under way may yet bring it further.
+            if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(run -> run.confirmed)) {
+                ledger.abandon(
+                        job.entry,
+                        Status.FAILED,
+                        "gave up after " + Suspicion.MOST_LOSSES + " nodes were lost while they ran this job");
+            } else if (job.suspicion.confined()) {
+                LOG.warn("Job {} may be what ends its nodes, and is kept from the catalog's members", job.id());
+            }
+        }
+    }
 
-/** Takes the jobs from a node whose disk hangs. */
-void relieve(Host host) {
-List.copyOf(host.driven).reversed().forEach(this::drop);
-}
+    /** Takes the jobs from a node whose disk hangs. */
+    void relieve(Host host) {
+        List.copyOf(host.driven).reversed().forEach(this::drop);
+    }
 
     /**
      * Prefers the end of the list, since tasks prefer its start. It avoids the nodes of a group, since a node that reads a
@@ -207,58 +211,58 @@ List.copyOf(host.driven).reversed().forEach(this::drop);
     }
 
     private Optional<Job> next(Set<Job> passedOver) {
-return owners.values().stream()
-.flatMap(owner -> owner.undriven.stream().filter(job -> !passedOver.contains(job)).findFirst().stream())
-.min(IN_TURN);
-}
+        return owners.values().stream()
+                .flatMap(owner -> owner.undriven.stream().filter(job -> !passedOver.contains(job)).findFirst().stream())
+                .min(IN_TURN);
+    }
 
-/** Returns the one of these nodes that is to drive a job. If all are full, a job that only waits may make room. */
-private Optional<Host> seatFor(Job job, List<Host> hosts) {
-DriverFailures failed = failures.get(job);
-Host best = failed == null ? leastBusy(hosts) : Collections.min(hosts, failed.bestFirst());
-if (best.driven.size() < (job.owner.startedJobs() == 0 ? 2 : 1) * mostJobs(best)) {
-return Optional.of(best);
-}
-return parking.yielder(job, hosts, environment.nowMillis()).map(yielder -> {
-Host host = drop(yielder);
-dequeue(yielder);
-parking.add(yielder, environment.nowMillis());
-return host;
-});
-}
+    /** Returns the one of these nodes that is to drive a job. If all are full, a job that only waits may make room. */
+    private Optional<Host> seatFor(Job job, List<Host> hosts) {
+        DriverFailures failed = failures.get(job);
+        Host best = failed == null ? leastBusy(hosts) : Collections.min(hosts, failed.bestFirst());
+        if (best.driven.size() < (job.owner.startedJobs() == 0 ? 2 : 1) * mostJobs(best)) {
+            return Optional.of(best);
+        }
+        return parking.yielder(job, hosts, environment.nowMillis()).map(yielder -> {
+            Host host = drop(yielder);
+            dequeue(yielder);
+            parking.add(yielder, environment.nowMillis());
+            return host;
+        });
+    }
 
-/** Stops a job's driver, and returns its node. */
-private Host drop(Job job) {
-Host host = requireNonNull(job.driver);
-host.send(new Order.DropJob(job.id()));
-unassign(job, host);
-return host;
-}
+    /** Stops a job's driver, and returns its node. */
+    private Host drop(Job job) {
+        Host host = requireNonNull(job.driver);
+        host.send(new Order.DropJob(job.id()));
+        unassign(job, host);
+        return host;
+    }
 
-private void assign(Job job, Host host) {
-dequeue(job);
-job.owner.drivenJobs++;
-job.driver = host;
-job.drives++;
-job.drivenAtMillis = environment.nowMillis();
-job.activeAtMillis = job.drivenAtMillis;
-host.driven.add(job);
-}
+    private void assign(Job job, Host host) {
+        dequeue(job);
+        job.owner.drivenJobs++;
+        job.driver = host;
+        job.drives++;
+        job.drivenAtMillis = environment.nowMillis();
+        job.activeAtMillis = job.drivenAtMillis;
+        host.driven.add(job);
+    }
 
     private void unassign(Job job, Host host) {
         job.owner.drivenJobs--;
-job.driver = null;
-host.driven.remove(job);
-requeue(job);
-}
+        job.driver = null;
+        host.driven.remove(job);
+        requeue(job);
+    }
 
-private void requeue(Job job) {
-job.owner.undriven.addFirst(job);
-undriven++;
-}
+    private void requeue(Job job) {
+        job.owner.undriven.addFirst(job);
+        undriven++;
+    }
 
-private void dequeue(Job job) {
-job.owner.undriven.remove(job);
-undriven--;
-}
+    private void dequeue(Job job) {
+        job.owner.undriven.remove(job);
+        undriven--;
+    }
 }

@@ -78,25 +78,26 @@ final class Fleet {
     }
 
     boolean allMembersUp() {
-return hosts.keySet().containsAll(catalog);
-}
+        return hosts.keySet().containsAll(catalog);
+    }
 
-/** Tells whether the catalog would keep its majority if it lost a member, once all are up. */
-boolean catalogOutlivesALoss() {
-return catalog.size() >= 3;
-}
+    /** Tells whether the catalog would keep its majority if it lost a member, once all are up. */
+    boolean catalogOutlivesALoss() {
+        return catalog.size() >= 3;
+    }
 
-boolean leads(Host host) {
-return host.peer().name().equals(leader);
-}
+    boolean leads(Host host) {
+        return host.peer().name().equals(leader);
+    }
 
-/** Returns those whose disk hangs, if there are others that can take their work. */
-List<Host> toRelieve() {
-return all().stream().anyMatch(host -> host.hasDisk() && works(host))
-? all().stream().filter(Host::diskHangs).toList() : List.of();
-}
+    /** Returns those whose disk hangs, if there are others that can take their work. */
+    List<Host> toRelieve() {
+        return all().stream().anyMatch(host -> host.hasDisk() && works(host))
+                ? all().stream().filter(Host::diskHangs).toList()
+                : List.of();
+    }
 
-/** Leaves out the catalog's members, if the cluster is large enough to do without them. */
+    /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
     List<Host> offCatalog(Collection<Host> candidates) {
         return candidates.stream()
                 .filter(host -> hosts.size() < SPARED_MEMBERS_NODES || !isMember(host))
@@ -106,7 +107,7 @@ return all().stream().anyMatch(host -> host.hasDisk() && works(host))
     void add(Host host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
-host.catalogMember = isMember(host);
+        host.catalogMember = isMember(host);
     }
 
     Host remove(String name, long nowMillis) {
@@ -152,7 +153,8 @@ host.catalogMember = isMember(host);
     }
 
     /** Returns the largest group that can be had once every silent node has spoken or been given up. */
-List<Host> largestGroup() { return withDisk().stream().filter(this::works).toList();
+    List<Host> largestGroup() {
+        return withDisk().stream().filter(this::works).toList();
     }
 
     /** Picks nodes outside a group for copies of its checkpoints, from other machines if there are any. */

@@ -1,8 +1,8 @@
 package org.reachline.cluster.schedule;
 
-import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,10 +38,10 @@ final class Host {
     }
 
     static int coresOf(List<Host> hosts) {
-return hosts.stream().mapToInt(Host::cores).sum();
-}
+        return hosts.stream().mapToInt(Host::cores).sum();
+    }
 
-Peer peer() {
+    Peer peer() {
         return hello.peer();
     }
 
@@ -88,19 +88,20 @@ Peer peer() {
     }
 
     /** Whether it runs or drives anything under which a node was lost before. */
-boolean hasSuspects() {
-return driven.stream().anyMatch(job -> job.suspicion.any()) || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());
-}
+    boolean hasSuspects() {
+        return driven.stream().anyMatch(job -> job.suspicion.any())
+                || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());
+    }
 
-boolean hasDisk() {
+    boolean hasDisk() {
         return vitals.freeDiskBytes() >= LEAST_DISK_BYTES;
     }
 
     boolean diskHangs() {
-return vitals.freeDiskBytes() == Vitals.DISK_HANGS;
-}
+        return vitals.freeDiskBytes() == Vitals.DISK_HANGS;
+    }
 
-void send(Order order) {
+    void send(Order order) {
         orders.accept(order);
     }
 
@@ -112,6 +113,6 @@ void send(Order order) {
                 heldCores,
                 memoryBytes(),
                 vitals.usedMemoryBytes(),
-Math.max(0, vitals.freeDiskBytes()));
+                Math.max(0, vitals.freeDiskBytes()));
     }
 }

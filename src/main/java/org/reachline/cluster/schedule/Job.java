@@ -15,20 +15,21 @@ final class Job {
 
     final Suspicion suspicion = new Suspicion();
 
-@Nullable Host driver;
+    @Nullable
+    Host driver;
 
-/** How many drivers it has been given in this lead. */
-int drives;
+    /** How many drivers it has been given in this lead. */
+    int drives;
 
-long drivenAtMillis;
+    long drivenAtMillis;
 
-/** When its driver last said or was told anything. */
-long activeAtMillis;
+    /** When its driver last said or was told anything. */
+    long activeAtMillis;
 
-/** Whether a task has ended since that was last looked at. */
-boolean hasNews;
+    /** Whether a task has ended since that was last looked at. */
+    boolean hasNews;
 
-long answeredStates;
+    long answeredStates;
 
     Job(LedgerEntry entry, Owner owner) {
         this.entry = entry;
@@ -44,7 +45,7 @@ long answeredStates;
     }
 
     void reply(Order.Reply reply) {
-hasNews = true;
+        hasNews = true;
         if (driver != null) {
             driver.send(reply);
         }

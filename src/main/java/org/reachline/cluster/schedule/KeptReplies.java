@@ -28,11 +28,11 @@ final class KeptReplies {
     }
 
     /** Whether a job that loses its driver can be expected to lose no answer. */
-boolean hasRoom() {
-return bytes < MOST_BYTES / 2;
-}
+    boolean hasRoom() {
+        return bytes < MOST_BYTES / 2;
+    }
 
-void forget(Job job) {
+    void forget(Job job) {
         bytes -= replies.row(job).values().stream()
                 .mapToLong(KeptReplies::bytesOf)
                 .sum();

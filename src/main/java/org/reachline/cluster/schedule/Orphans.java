@@ -55,9 +55,8 @@ final class Orphans {
                 .anyMatch(member -> member.peer().name().equals(host.peer().name())));
     }
 
-    /** Drops those that nobody has asked for in time. */
-    void review(long nowMillis) {
-        dropIf(orphan -> nowMillis - orphan.foundMillis() > PATIENCE_MILLIS);
+    /** Drops those that nobody has asked for in time, or all if no job is left to ask. */
+void review(boolean anyJobs, long nowMillis) { dropIf(orphan -> !anyJobs || nowMillis - orphan.foundMillis() > PATIENCE_MILLIS);
     }
 
     private void dropIf(Predicate<Orphan> unwanted) {

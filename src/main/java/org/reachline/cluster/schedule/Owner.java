@@ -8,10 +8,10 @@ final class Owner {
     final Deque<Job> undriven = new ArrayDeque<>();
     int jobs;
     int drivenJobs;
-int parkedJobs;
+    int parkedJobs;
 
-/** Returns how many of its jobs are under way. */
-int startedJobs() {
-return drivenJobs + parkedJobs;
-}
+    /** Returns how many of its jobs are under way. */
+    int startedJobs() {
+        return drivenJobs + parkedJobs;
+    }
 }

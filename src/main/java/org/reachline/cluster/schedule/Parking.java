@@ -55,7 +55,8 @@ final class Parking {
         Optional<Job> best = hosts.stream()
                 .flatMap(host -> host.driven.stream())
                 .filter(job -> onlyWaits(job, nowMillis))
-                .filter(job -> waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
+                .filter(job ->
+                        waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
                 .max(BEST_LAST);
         if (best.isEmpty()) {
             searchAtMillis = nowMillis + SEARCH_PAUSE_MILLIS;

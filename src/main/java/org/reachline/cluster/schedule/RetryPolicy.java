@@ -9,8 +9,8 @@ final class RetryPolicy {
         NODE_LOST(0),
         INTERRUPTED(1),
         DISK_FULL(10),
-/** The node at fault is left out from now on, so this cannot repeat for ever. */
-DISK_TOO_SMALL(0),
+        /** The node at fault is left out from now on, so this cannot repeat for ever. */
+        DISK_TOO_SMALL(0),
         STUCK(20),
         CRASHED(20);
 
@@ -32,8 +32,8 @@ DISK_TOO_SMALL(0),
     private static final double BLIND_MEMORY_GROWTH = 4;
 
     private int spent;
-private int failures;
-private long mostSavedStates;
+    private int failures;
+    private long mostSavedStates;
     private int sinceCheckpoint;
     private long retryAtMillis = Long.MIN_VALUE;
     private int narrowedCores;
@@ -51,7 +51,7 @@ private long mostSavedStates;
      */
     boolean fail(Kind kind, int cores, long quietMillis, long nowMillis) {
         spent += kind.cost;
-failures++;
+        failures++;
         if (kind != Kind.NODE_LOST) {
             sinceCheckpoint++;
             retryAtMillis = nowMillis + Math.min(LONGEST_PAUSE_MILLIS, quietMillis * Math.ceilDiv(sinceCheckpoint, 3));
@@ -65,7 +65,7 @@ failures++;
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
     void memberLost(long nowMillis) {
-spent = Math.max(0, spent - Kind.INTERRUPTED.cost);
+        spent = Math.max(0, spent - Kind.INTERRUPTED.cost);
         if (pausing(nowMillis)) {
             sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
             narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;
@@ -78,9 +78,7 @@ spent = Math.max(0, spent - Kind.INTERRUPTED.cost);
      * It needs more than the nodes that held its states, or if that has failed before, than all that it had.
      */
     boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
-        List<Host> filled = coresForMemory == 0
-                ? attempt.holders()
-                : attempt.hosts();
+        List<Host> filled = coresForMemory == 0 ? attempt.holders() : attempt.hosts();
         int filledCores = Host.coresOf(filled);
         if (coresForMemory < filledCores && attempt.sharesNodes()) {
             coresForMemory = filledCores;
@@ -101,20 +99,20 @@ spent = Math.max(0, spent - Kind.INTERRUPTED.cost);
 
     /** Records that the run has checkpoints from an attempt that was lost with an earlier leader. */
     void inherit(long savedStates) {
-failures++;
-mostSavedStates = savedStates;
-}
+        failures++;
+        mostSavedStates = savedStates;
+    }
 
     /** Records a checkpoint, and tells whether it holds more than any before it. */
-boolean checkpointed(long states) {
-sinceCheckpoint = 0;
-boolean further = states > mostSavedStates;
-if (further) {
-mostSavedStates = states;
-spent = 0;
-}
-return further;
-}
+    boolean checkpointed(long states) {
+        sinceCheckpoint = 0;
+        boolean further = states > mostSavedStates;
+        if (further) {
+            mostSavedStates = states;
+            spent = 0;
+        }
+        return further;
+    }
 
     boolean any() {
         return failures > 0;

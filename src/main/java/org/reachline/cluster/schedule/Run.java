@@ -1,11 +1,11 @@
 package org.reachline.cluster.schedule;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.Order;
@@ -22,7 +22,7 @@ final class Run {
     final SequencedSet<Job> waiters = new LinkedHashSet<>();
     final RetryPolicy retries = new RetryPolicy();
     final Suspicion suspicion = new Suspicion();
-final GroupMemory memory = new GroupMemory();
+    final GroupMemory memory = new GroupMemory();
     final RunHistory history;
 
     /** Whether some job cannot end without it. */
@@ -35,14 +35,15 @@ final GroupMemory memory = new GroupMemory();
     List<Host> formerHosts = List.of();
 
     /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
-@Nullable Broken broken;
+    @Nullable
+    Broken broken;
 
-/** The names of the nodes whose disks were too small for it, where others had far more room. */
-final Set<String> cramped = new HashSet<>();
+    /** The names of the nodes whose disks were too small for it, where others had far more room. */
+    final Set<String> cramped = new HashSet<>();
 
-private @Nullable Sightings sightings;
+    private @Nullable Sightings sightings;
 
-record Broken(List<Host> hosts, long ageMillis, long atMillis) {}
+    record Broken(List<Host> hosts, long ageMillis, long atMillis) {}
 
     Run(TaskSpec spec, long nowMillis) {
         this.spec = spec;
@@ -83,22 +84,27 @@ record Broken(List<Host> hosts, long ageMillis, long atMillis) {}
     }
 
     /** Leaves out the nodes whose disks were too small for it, unless no other is left. */
-List<Host> roomyAmong(List<Host> hosts) {
-List<Host> roomy = cramped.isEmpty() ? hosts : hosts.stream().filter(host -> !cramped.contains(host.peer().name())).toList();
-return roomy.isEmpty() ? hosts : roomy;
-}
+    List<Host> roomyAmong(List<Host> hosts) {
+        List<Host> roomy = cramped.isEmpty()
+                ? hosts
+                : hosts.stream()
+                        .filter(host -> !cramped.contains(host.peer().name()))
+                        .toList();
+        return roomy.isEmpty() ? hosts : roomy;
+    }
 
-/** Returns the nodes that it may start on or grow onto. With none, it waits. */
-List<Host> allowedAmong(List<Host> usable, Fleet fleet, long nowMillis) {
-return attempt == null
-? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis)
-: suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis);
-}
+    /** Returns the nodes that it may start on or grow onto. With none, it waits. */
+    List<Host> allowedAmong(List<Host> usable, Fleet fleet, long nowMillis) {
+        return attempt == null
+                ? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis)
+                : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis);
+    }
 
-Demand demand(int mostCores, long nowMillis) {
+    Demand demand(int mostCores, long nowMillis) {
         String owner = payer().entry.job().owner();
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
-        return history.demand(owner, confirmed, leastCores, Math.min(mostCores, retries.mostCores(nowMillis)), nowMillis);
+        return history.demand(
+                owner, confirmed, leastCores, Math.min(mostCores, retries.mostCores(nowMillis)), nowMillis);
     }
 
     /** Returns the exact number of nodes that the user asked for, or 0. */

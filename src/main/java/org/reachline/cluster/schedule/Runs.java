@@ -53,8 +53,8 @@ final class Runs {
         Job credited = run.waiters.contains(payer) ? payer : run.payer();
         for (Job job : run.waiters) {
             job.awaited.remove(run);
-job.suspicion.progressed();
-job.answeredStates += ending instanceof TaskEnding.Answered answered ? answered.states() : 0;
+            job.suspicion.progressed();
+            job.answeredStates += ending instanceof TaskEnding.Answered answered ? answered.states() : 0;
             Order.Reply reply = new Order.Reply(job.id(), run.name(), ending, !job.equals(credited));
             replies.keep(job, reply);
             job.reply(reply);

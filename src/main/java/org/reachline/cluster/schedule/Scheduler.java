@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.cluster.protocol.TaskSpec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.task.Progress;
 import org.reachline.transport.Peer;
@@ -32,7 +32,7 @@ public final class Scheduler {
     private final Attempts attempts;
     private final CoreSharing sharing;
     private final Takeover takeover;
-private final Orphans orphans = new Orphans();
+    private final Orphans orphans = new Orphans();
 
     /** The unfinished jobs of earlier leads. Until they end, any checkpoint in the catalog may yet be asked for. */
     private final Set<Job> inherited = new HashSet<>();
@@ -85,9 +85,9 @@ private final Orphans orphans = new Orphans();
         Host host = fleet.remove(node, now());
         takeover.lose(host);
         orphans.lose(host);
-boolean unexplained = !host.hasSuspects() && !attempts.ranSuspectsOn(host);
-drivers.lose(host, unexplained);
-attempts.lose(host, unexplained);
+        boolean unexplained = !host.hasSuspects() && !attempts.ranSuspectsOn(host);
+        drivers.lose(host, unexplained);
+        attempts.lose(host, unexplained);
     }
 
     /** Takes a frame's worth of news from a worker in session. */
@@ -117,12 +117,12 @@ attempts.lose(host, unexplained);
         }
         fleet.setCatalog(lead.catalogMembers().get());
         for (Host host : fleet.toRelieve()) {
-drivers.relieve(host);
-attempts.relieve(host);
-}
-orphans.review(now());
-drivers.review();
-attempts.review();
+            drivers.relieve(host);
+            attempts.relieve(host);
+        }
+        orphans.review(drivers.driven() + drivers.undriven() > 0, now());
+        drivers.review();
+        attempts.review();
         log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
     }
 
@@ -201,7 +201,9 @@ attempts.review();
 
     private void handleJob(Job job, Report.OfJob report) {
         job.activeAtMillis = now();
-switch (report) { case Report.Ask ask -> replies.find(job, ask.task().run()) .ifPresentOrElse( job::reply, () -> await(job, ask.task()));
+        switch (report) {
+            case Report.Ask ask ->
+                replies.find(job, ask.task().run()).ifPresentOrElse(job::reply, () -> await(job, ask.task()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(run -> run.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
@@ -212,37 +214,44 @@ switch (report) { case Report.Ask ask -> replies.find(job, ask.task().run()) .if
     private void handleAttempt(Host host, Report.OfAttempt report) {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
-if (!takingOver || !takeOver(host, spec)) {
-host.send(new Order.DropAttempt(spec.task().run(), spec.number())); } }
-case Report.Commit commit -> ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
-case Report.Sighted sighted -> ofCurrent(sighted.run(), sighted.attempt(), report, attempt -> attempt.run.sighted(sighted.sightings()));
-case Report.AttemptEnded ended -> ofCurrent(ended.run(), ended.attempt(), report, attempt -> attempts.ended(attempt, ended.ending()));
-} }
+                if (!takingOver || !takeOver(host, spec)) {
+                    host.send(new Order.DropAttempt(spec.task().run(), spec.number()));
+                }
+            }
+            case Report.Commit commit ->
+                ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
+            case Report.Sighted sighted ->
+                ofCurrent(
+                        sighted.run(), sighted.attempt(), report, attempt -> attempt.run.sighted(sighted.sightings()));
+            case Report.AttemptEnded ended ->
+                ofCurrent(ended.run(), ended.attempt(), report, attempt -> attempts.ended(attempt, ended.ending()));
+        }
+    }
 
-private void ofCurrent(String run, long number, Report.OfAttempt report, Consumer<Attempt> action) {
-attempts.current(run, number).ifPresentOrElse(action, () -> orphans.hold(run, number, report));
-}
+    private void ofCurrent(String run, long number, Report.OfAttempt report, Consumer<Attempt> action) {
+        attempts.current(run, number).ifPresentOrElse(action, () -> orphans.hold(run, number, report));
+    }
 
-/** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
-private boolean takeOver(Host host, AttemptSpec spec) {
-Optional<Job> payer = runs.find(spec.task().run()).map(Run::payer).or(() -> drivers.find(spec.job()));
-if (payer.isEmpty() && drivers.undriven() > 0) {
-orphans.add(host, spec, now());
-return true;
-}
-return payer.isPresent() && attempts.adopt(spec, payer.get());
-}
+    /** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
+    private boolean takeOver(Host host, AttemptSpec spec) {
+        Optional<Job> payer = runs.find(spec.task().run()).map(Run::payer).or(() -> drivers.find(spec.job()));
+        if (payer.isEmpty() && drivers.undriven() > 0) {
+            orphans.add(host, spec, now());
+            return true;
+        }
+        return payer.isPresent() && attempts.adopt(spec, payer.get());
+    }
 
-private void await(Job job, TaskSpec task) {
-runs.await(job, task, now()).tellSightings(job);
-orphans.take(task.run()).ifPresent(orphan -> {
-if (attempts.adopt(orphan.spec(), job)) {
-orphan.reports().forEach(report -> handleAttempt(orphan.host(), report));
-} else {
-orphan.drop();
-}
-});
-}
+    private void await(Job job, TaskSpec task) {
+        runs.await(job, task, now()).tellSightings(job);
+        orphans.take(task.run()).ifPresent(orphan -> {
+            if (attempts.adopt(orphan.spec(), job)) {
+                orphan.reports().forEach(report -> handleAttempt(orphan.host(), report));
+            } else {
+                orphan.drop();
+            }
+        });
+    }
 
     private void withdraw(Job job, Run run) {
         if (runs.withdraw(job, run)) {

@@ -36,7 +36,7 @@ public interface Engine {
     long usedMemoryBytes();
 
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
-long freeDiskBytes();
+    long freeDiskBytes();
 
     /** A job being driven. Its ending fails if this node could not drive it, and another perhaps can. */
     record Driver(CompletableFuture<JobEnding> ending, Runnable cancel) {}

@@ -261,7 +261,7 @@ final class Attempts {
 
     private void fail(Attempt attempt, RetryPolicy.Kind kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
-        meters.counter("reachline.attempts.failed", "cause", kind.name().toLowerCase(Locale.ROOT))
+        meters.counter("reachline.attempts.failed", "cause", kind.label())
                 .increment();
         if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended()) {

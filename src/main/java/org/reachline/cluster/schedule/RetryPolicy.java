@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Locale;
 import java.util.List;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
@@ -17,8 +18,12 @@ final class RetryPolicy {
         private final int cost;
 
         Kind(int cost) {
-            this.cost = cost;
-        }
+            this.cost = cost; }
+
+/** Returns its cause in the metrics. */
+String label() {
+return (this == DISK_TOO_SMALL ? DISK_FULL : this).name().toLowerCase(Locale.ROOT);
+}
     }
 
     private static final int ALLOWANCE = 60;

@@ -1,0 +1,105 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Status;
+import org.reachline.task.CheckOptions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.task.NoVerdictException;
+import org.reachline.schedule.Estimate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Every task and every owner gets a turn, whatever the others have queued. */
+class StarvationTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aTaskThatNeedsEveryNodeEndsBesideABacklogOfShortJobs(int spread) {
+        Simulation cluster = Simulation.settled(2);
+        for (int job = 0; job < 20; job++) {
+            cluster.submit("bob", options(0), IntStream.range(0, 40).mapToObj(id -> SimulatedTask.composition(id, 0.5 + id / 100.0)).toList());
+        }
+        SimulatedClient large = cluster.submit("ada", options(spread), List.of(SimulatedTask.of(100, 1e8)));
+        assertThat(cluster.time.runUntil(() -> !attemptsAt(cluster, 100).isEmpty(), 10_000)).isTrue();
+        attemptsAt(cluster, 100).getLast().ending().complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+        cluster.time.pass(25_000);
+
+        assertThat(large.done()).isFalse();
+        assertThat(attemptsAt(cluster, 100).getLast().spec.members()).hasSize(2);
+        assertThat(attemptsAt(cluster, 100)).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void shortTasksStillPassWhileALargeOneWaitsForALongComposition() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit("bob", options(0), List.of(SimulatedTask.composition(0, 1_000)));
+        cluster.submit("ada", options(0), List.of(SimulatedTask.of(1, 1e8)));
+        cluster.time.pass(2_000);
+        attemptsAt(cluster, 1).getLast().ending().complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+        cluster.time.pass(100_000);
+        SimulatedClient small = cluster.submit("eve", options(0), List.of(SimulatedTask.of(2, 1e3)));
+
+        assertThat(cluster.time.runUntil(small::done, 5_000)).isTrue();
+    }
+
+    @Test
+    void spreadTasksThatAreNeverEnteredTakeNoSlots() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit("ann", options(2), Stream.concat(Stream.of(SimulatedTask.of(9, 1e7)),
+                IntStream.range(0, 8).mapToObj(id -> endless(id).neverEntered())).toList());
+        cluster.finish(60_000);
+
+        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.task.entered());
+    }
+
+    @Test
+    void anOwnersSecondJobGetsADriverFromAnothersBacklogWhichStillEnds() {
+        Simulation cluster = Simulation.settled(1);
+        IntStream.range(0, 40).forEach(id -> cluster.submit("bob", options(0), List.of(SimulatedTask.search(id, 100, 1))));
+        cluster.submit("ada", options(0), List.of(SimulatedTask.search(50, 100, 1)));
+        cluster.time.pass(1_000);
+        SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
+
+        assertThat(cluster.time.runUntil(tiny::done, 15_000)).isTrue();
+        cluster.finish(7_200_000);
+        assertThat(cluster.clients).allMatch(client -> client.result().status() == Status.COMPLETE);
+    }
+
+    @Test
+    void anOwnersFirstJobGetsADriverHoweverManyOwnersWait() {
+        Simulation cluster = Simulation.settled(1);
+        IntStream.range(0, 40).forEach(id -> cluster.submit("owner-" + id, options(0), List.of(endless(id))));
+        cluster.time.pass(1_000);
+        SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
+
+        assertThat(cluster.time.runUntil(tiny::done, 20_000)).isTrue();
+    }
+
+    @Test
+    void jobsThatWaitForOneTaskLeaveTheIdleCoresToOthers() {
+        Simulation cluster = Simulation.settled(2);
+        IntStream.range(0, 50).forEach(_ -> cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 300, 1))));
+        cluster.time.pass(1_000);
+        SimulatedClient other = cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.of(1, 1e6)));
+
+        assertThat(cluster.time.runUntil(other::done, 20_000)).isTrue();
+        cluster.finish(400_000);
+        assertThat(cluster.clients).allMatch(client -> client.result().status() == Status.COMPLETE);
+        assertThat(attemptsAt(cluster, 0)).hasSize(1);
+    }
+
+    private static SimulatedTask endless(int id) {
+        return new SimulatedTask(id, SimulatedTask.UNBOUNDED, 0, 1, 0, Estimate.UNKNOWN, true);
+    }
+
+    private static CheckOptions options(int spread) {
+        return new CheckOptions(false, CheckOptions.Method.AUTO, spread, Long.MAX_VALUE, false, 5_000);
+    }
+
+    private static List<SimulatedAttempt> attemptsAt(Simulation cluster, int task) {
+        return cluster.attempts.stream().filter(attempt -> attempt.task.id() == task).toList();
+    }
+}

@@ -1,6 +1,7 @@
 package org.reachline.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.task.Progress;
@@ -16,7 +17,8 @@ class RunHistoryTest {
         "RESTORING, 4, 2, 125, false",
         "RESTORING, 4, 2, 245, true"
     })
-    void pollingIsNoProgressButOneBusyCoreIs(Phase phase, int cores, long cpuMillisEachSecond, int seconds, boolean stuck) {
+    void pollingIsNoProgressButOneBusyCoreIs(
+            Phase phase, int cores, long cpuMillisEachSecond, int seconds, boolean stuck) {
         RunHistory history = new RunHistory(Estimate.UNKNOWN, 0);
         history.hold(cores, 0);
         for (long second = 0; second < seconds; second++) {

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.reachline.cluster.jobs.CheckpointLedger;
@@ -261,8 +260,7 @@ final class Attempts {
 
     private void fail(Attempt attempt, RetryPolicy.Kind kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
-        meters.counter("reachline.attempts.failed", "cause", kind.label())
-                .increment();
+        meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
         if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended()) {
                 attempt.run.history.interrupt();

@@ -56,7 +56,8 @@ final class Orphans {
     }
 
     /** Drops those that nobody has asked for in time, or all if no job is left to ask. */
-void review(boolean anyJobs, long nowMillis) { dropIf(orphan -> !anyJobs || nowMillis - orphan.foundMillis() > PATIENCE_MILLIS);
+    void review(boolean anyJobs, long nowMillis) {
+        dropIf(orphan -> !anyJobs || nowMillis - orphan.foundMillis() > PATIENCE_MILLIS);
     }
 
     private void dropIf(Predicate<Orphan> unwanted) {

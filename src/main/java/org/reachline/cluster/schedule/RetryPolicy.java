@@ -1,7 +1,7 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
@@ -18,12 +18,13 @@ final class RetryPolicy {
         private final int cost;
 
         Kind(int cost) {
-            this.cost = cost; }
+            this.cost = cost;
+        }
 
-/** Returns its cause in the metrics. */
-String label() {
-return (this == DISK_TOO_SMALL ? DISK_FULL : this).name().toLowerCase(Locale.ROOT);
-}
+        /** Returns its cause in the metrics. */
+        String label() {
+            return (this == DISK_TOO_SMALL ? DISK_FULL : this).name().toLowerCase(Locale.ROOT);
+        }
     }
 
     private static final int ALLOWANCE = 60;

@@ -1,8 +1,8 @@
 package org.reachline.check.job;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,19 +25,21 @@ final class DriverThreadsTest {
             queued.complete(null);
         }
 
-        assertThat(order).containsExactly("oldest", "middle", "newest"); }
+        assertThat(order).containsExactly("oldest", "middle", "newest");
+    }
 
-@Test
-void aStepThatHangsHoldsUpNoOtherJobAndItsOwnIsTold() {
-CompletableFuture<Void> never = new CompletableFuture<>();
-CompletableFuture<Throwable> told = new CompletableFuture<>();
-try (DriverThreads threads = new DriverThreads(1, Duration.ofMillis(1))) {
-threads.forNextJob(told::complete).execute(never::join);
+    @Test
+    void aStepThatHangsHoldsUpNoOtherJobAndItsOwnIsTold() {
+        CompletableFuture<Void> never = new CompletableFuture<>();
+        CompletableFuture<Throwable> told = new CompletableFuture<>();
+        try (DriverThreads threads = new DriverThreads(1, Duration.ofMillis(1))) {
+            threads.forNextJob(told::complete).execute(never::join);
 
-assertThat(CompletableFuture.runAsync(() -> {}, threads.forNextJob(_ -> {}))).succeedsWithin(Duration.ofMinutes(1));
-assertThat(told).succeedsWithin(Duration.ofMinutes(1)).asString().contains("no progress for 120 s");
-} finally {
-never.complete(null);
-}
-}
+            assertThat(CompletableFuture.runAsync(() -> {}, threads.forNextJob(_ -> {})))
+                    .succeedsWithin(Duration.ofMinutes(1));
+            assertThat(told).succeedsWithin(Duration.ofMinutes(1)).asString().contains("no progress for 120 s");
+        } finally {
+            never.complete(null);
+        }
+    }
 }

@@ -1,14 +1,15 @@
 package org.reachline.cluster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.protocol.Vitals;
 
 class DiskWatchTest {
@@ -23,10 +24,13 @@ class DiskWatchTest {
         };
         CompletableFuture<Void> asked = new CompletableFuture<>();
         CompletableFuture<Set<String>> answer = new CompletableFuture<>();
-        try (DiskWatch disk = new DiskWatch(folder, () -> {
-            asked.complete(null);
-            return answer.join();
-        }, ticker)) {
+        try (DiskWatch disk = new DiskWatch(
+                folder,
+                () -> {
+                    asked.complete(null);
+                    return answer.join();
+                },
+                ticker)) {
             try {
                 asked.join();
                 assertThat(disk.freeBytes()).isPositive();

@@ -1,12 +1,13 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.reachline.check.Status;
-import org.reachline.task.CheckOptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Status;
+import org.reachline.task.CheckOptions;
 
 /** What a new leader makes of the jobs that it inherits. */
 class ChangeOfLeaderTest {
@@ -19,7 +20,8 @@ class ChangeOfLeaderTest {
         List<SimulatedTask> shared = List.of(SimulatedTask.composition(0, 60));
         SimulatedClient first = cluster.submit("ann", CheckOptions.DEFAULT, shared);
         cluster.time.pass(2_000);
-        List<SimulatedNode> idle = cluster.nodes.stream().filter(node -> node.drives == 0).toList();
+        List<SimulatedNode> idle =
+                cluster.nodes.stream().filter(node -> node.drives == 0).toList();
         SimulatedClient second = cluster.submit("bob", CheckOptions.DEFAULT, shared);
         cluster.time.pass(2_000);
         first.cancelling = true;
@@ -40,7 +42,11 @@ class ChangeOfLeaderTest {
         cluster.catalog.elect(cluster.members.getLast());
         cluster.finish(HOUR_MILLIS);
 
-        Roles.Term term = cluster.node(cluster.members.getLast()).life().roles.term().orElseThrow();
-        assertThat(term.meters().timer("reachline.jobs.ended", "status", "complete").count()).isEqualTo(1);
+        Roles.Term term =
+                cluster.node(cluster.members.getLast()).life().roles.term().orElseThrow();
+        assertThat(term.meters()
+                        .timer("reachline.jobs.ended", "status", "complete")
+                        .count())
+                .isEqualTo(1);
     }
 }

@@ -1,13 +1,14 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.reachline.check.Status;
-import org.reachline.task.CheckOptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.task.CheckOptions;
 
 /** Crashes never fail work that is not to blame, and work that ends its nodes leaves the catalog its majority. */
 class CrashingNodesTest {
@@ -65,7 +66,9 @@ class CrashingNodesTest {
             }
         }
 
-        assertThat(cluster.members).filteredOn(member -> !cluster.node(member).life().alive()).hasSizeLessThan(2);
+        assertThat(cluster.members)
+                .filteredOn(member -> !cluster.node(member).life().alive())
+                .hasSizeLessThan(2);
     }
 
     @Test
@@ -79,7 +82,9 @@ class CrashingNodesTest {
         }
         SimulatedClient other = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e3)));
 
-        assertThat(cluster.members).filteredOn(member -> !cluster.node(member).life().alive()).hasSize(1);
+        assertThat(cluster.members)
+                .filteredOn(member -> !cluster.node(member).life().alive())
+                .hasSize(1);
         assertThat(cluster.time.runUntil(other::done, 10_000)).isTrue();
     }
 
@@ -95,7 +100,10 @@ class CrashingNodesTest {
         }
 
         assertThat(client.result().status()).isEqualTo(Status.FAILED);
-        assertThat(cluster.attempts).hasSize(30).noneMatch(attempt -> cluster.members.contains(attempt.spec.members().getFirst().peer()));
+        assertThat(cluster.attempts)
+                .hasSize(30)
+                .noneMatch(attempt -> cluster.members.contains(
+                        attempt.spec.members().getFirst().peer()));
     }
 
     private static SimulatedNode coordinator(Simulation cluster) {

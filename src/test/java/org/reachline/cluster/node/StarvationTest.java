@@ -1,17 +1,18 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.reachline.check.Status;
-import org.reachline.task.CheckOptions;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.task.NoVerdictException;
-import org.reachline.schedule.Estimate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.schedule.Estimate;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
@@ -20,11 +21,20 @@ class StarvationTest {
     void aTaskThatNeedsEveryNodeEndsBesideABacklogOfShortJobs(int spread) {
         Simulation cluster = Simulation.settled(2);
         for (int job = 0; job < 20; job++) {
-            cluster.submit("bob", options(0), IntStream.range(0, 40).mapToObj(id -> SimulatedTask.composition(id, 0.5 + id / 100.0)).toList());
+            cluster.submit(
+                    "bob",
+                    options(0),
+                    IntStream.range(0, 40)
+                            .mapToObj(id -> SimulatedTask.composition(id, 0.5 + id / 100.0))
+                            .toList());
         }
         SimulatedClient large = cluster.submit("ada", options(spread), List.of(SimulatedTask.of(100, 1e8)));
-        assertThat(cluster.time.runUntil(() -> !attemptsAt(cluster, 100).isEmpty(), 10_000)).isTrue();
-        attemptsAt(cluster, 100).getLast().ending().complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+        assertThat(cluster.time.runUntil(() -> !attemptsAt(cluster, 100).isEmpty(), 10_000))
+                .isTrue();
+        attemptsAt(cluster, 100)
+                .getLast()
+                .ending()
+                .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
         cluster.time.pass(25_000);
 
         assertThat(large.done()).isFalse();
@@ -38,7 +48,10 @@ class StarvationTest {
         cluster.submit("bob", options(0), List.of(SimulatedTask.composition(0, 1_000)));
         cluster.submit("ada", options(0), List.of(SimulatedTask.of(1, 1e8)));
         cluster.time.pass(2_000);
-        attemptsAt(cluster, 1).getLast().ending().complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+        attemptsAt(cluster, 1)
+                .getLast()
+                .ending()
+                .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
         cluster.time.pass(100_000);
         SimulatedClient small = cluster.submit("eve", options(0), List.of(SimulatedTask.of(2, 1e3)));
 
@@ -48,8 +61,13 @@ class StarvationTest {
     @Test
     void spreadTasksThatAreNeverEnteredTakeNoSlots() {
         Simulation cluster = Simulation.settled(2);
-        cluster.submit("ann", options(2), Stream.concat(Stream.of(SimulatedTask.of(9, 1e7)),
-                IntStream.range(0, 8).mapToObj(id -> endless(id).neverEntered())).toList());
+        cluster.submit(
+                "ann",
+                options(2),
+                Stream.concat(
+                                Stream.of(SimulatedTask.of(9, 1e7)),
+                                IntStream.range(0, 8).mapToObj(id -> endless(id).neverEntered()))
+                        .toList());
         cluster.finish(60_000);
 
         assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.task.entered());
@@ -58,7 +76,8 @@ class StarvationTest {
     @Test
     void anOwnersSecondJobGetsADriverFromAnothersBacklogWhichStillEnds() {
         Simulation cluster = Simulation.settled(1);
-        IntStream.range(0, 40).forEach(id -> cluster.submit("bob", options(0), List.of(SimulatedTask.search(id, 100, 1))));
+        IntStream.range(0, 40)
+                .forEach(id -> cluster.submit("bob", options(0), List.of(SimulatedTask.search(id, 100, 1))));
         cluster.submit("ada", options(0), List.of(SimulatedTask.search(50, 100, 1)));
         cluster.time.pass(1_000);
         SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
@@ -71,7 +90,11 @@ class StarvationTest {
     @Test
     void anOwnersFirstJobGetsADriverHoweverManyOwnersWait() {
         Simulation cluster = Simulation.settled(1);
-        IntStream.range(0, 40).forEach(id -> cluster.submit("owner-" + id, options(0), List.of(endless(id))));
+        IntStream.range(0, 40)
+                .forEach(id -> cluster.submit(
+                        "owner-" + id,
+                        options(0),
+                        List.of(SimulatedTask.search(id, 1e4, 1).forecast(1))));
         cluster.time.pass(1_000);
         SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
 
@@ -81,7 +104,8 @@ class StarvationTest {
     @Test
     void jobsThatWaitForOneTaskLeaveTheIdleCoresToOthers() {
         Simulation cluster = Simulation.settled(2);
-        IntStream.range(0, 50).forEach(_ -> cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 300, 1))));
+        IntStream.range(0, 50)
+                .forEach(_ -> cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 300, 1))));
         cluster.time.pass(1_000);
         SimulatedClient other = cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.of(1, 1e6)));
 
@@ -100,6 +124,8 @@ class StarvationTest {
     }
 
     private static List<SimulatedAttempt> attemptsAt(Simulation cluster, int task) {
-        return cluster.attempts.stream().filter(attempt -> attempt.task.id() == task).toList();
+        return cluster.attempts.stream()
+                .filter(attempt -> attempt.task.id() == task)
+                .toList();
     }
 }

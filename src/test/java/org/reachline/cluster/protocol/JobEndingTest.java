@@ -1,14 +1,15 @@
 package org.reachline.cluster.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.reachline.check.Status;
+
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.reachline.check.Result;
+import org.junit.jupiter.api.Test;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
 
 class JobEndingTest {
     private static final Counterexample SHORT = deadlock(List.of("stop"));
@@ -16,9 +17,11 @@ class JobEndingTest {
     @Test
     void aTraceThatRepeatsItselfFarApartIsStoredWhole() {
         List<String> lap = randomNames(2_400);
-        Result result = failure(deadlock(Collections.nCopies(5, lap).stream().flatMap(List::stream).toList()));
+        Result result = failure(deadlock(
+                Collections.nCopies(5, lap).stream().flatMap(List::stream).toList()));
 
-        assertThat(JobEnding.of(result).result().unpack(Result.class).equals(result)).isTrue();
+        assertThat(JobEnding.of(result).result().unpack(Result.class).equals(result))
+                .isTrue();
     }
 
     @Test
@@ -36,12 +39,21 @@ class JobEndingTest {
     }
 
     private static Counterexample deadlock(List<String> steps) {
-        return new Counterexample(Counterexample.Kind.DEADLOCK, null, null, "C",
-                steps.stream().map(name -> new Counterexample.Entry(0, List.of(name), null)).toList(), null);
+        return new Counterexample(
+                Counterexample.Kind.DEADLOCK,
+                null,
+                null,
+                "C",
+                steps.stream()
+                        .map(name -> new Counterexample.Entry(0, List.of(name), null))
+                        .toList(),
+                null);
     }
 
     private static List<String> randomNames(int count) {
         SplittableRandom random = new SplittableRandom(1);
-        return Stream.generate(() -> new String(random.ints(990, 0x4E00, 0x9FA0).toArray(), 0, 990)).limit(count).toList();
+        return Stream.generate(() -> new String(random.ints(990, 0x4E00, 0x9FA0).toArray(), 0, 990))
+                .limit(count)
+                .toList();
     }
 }

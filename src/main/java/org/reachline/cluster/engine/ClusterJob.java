@@ -53,8 +53,8 @@ final class ClusterJob {
         var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
         if (spec.options().timeLimitMillis() > 0) {
             // If the sources cannot be read, the model's own check says so.
-            var _ = CompletableFuture.runAsync(
-                    () -> Optional.ofNullable(sources.get().against()).ifPresent(_ -> oldResult.get()), steps);
+            var _ = CompletableFuture.supplyAsync(
+                    () -> Optional.ofNullable(sources.get().against()).map(_ -> oldResult.get()), steps);
         }
         return new Engine.Driver(ending, () -> cancelled.complete(null));
     }

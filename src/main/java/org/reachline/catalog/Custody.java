@@ -11,8 +11,10 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.StoredRoster;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
@@ -76,38 +78,84 @@ final class Custody {
     void follow(Standing caller) throws IOException {
         Group group = caller.invited();
         if (group.contains(transport.self()) && mayJoin(group)) {
+            noteWritesLeftOut(caller.roster());
             join(caller.roster());
         } else if (hasCopy) {
-            depart(Departure.supersededBy(group), group);
+            depart(Departure.supersededBy(group), caller.roster());
         }
     }
 
     /** Starts anew with the catalog's roster, so that no call of another old copy can bring the old one back. */
     void replace(Roster present) throws IOException {
+        noteWritesLeftOut(present);
         setAside("its history is not that of the members " + present.group().names());
         join(present);
+    }
+
+    /**
+     * Returns the copy that the last recovery superseded. Until the new one has arrived, it may be all that is left if
+     * the recovery's source is lost.
+     */
+    Optional<StoredCopy> superseded() throws IOException {
+        long generation = latestGeneration();
+        for (Copy copy : folder.shelved()) {
+            if (copy.generation() < generation) {
+                return Optional.of(new StoredCopy(transport.self(), copy, StoredRoster.read(copy, listing), listing));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the generation of this node's copy, or of the recovery that left it without one. */
+    long latestGeneration() throws IOException {
+        long superseding = folder.departure()
+                .filter(departure -> departure.log().equals(Position.NONE))
+                .map(Departure::generation)
+                .orElse(0L);
+        return Math.max(folder.generation(), superseding);
     }
 
     Table emptyTable() {
         return folder.emptyTable();
     }
 
+    void prune() throws IOException {
+        folder.prune();
+    }
+
     void seed(Group successors, List<Peer> absent, Table contents) throws IOException {
-        Roster first = Roster.first(successors, listing).having(absent);
+        Roster first = Roster.first(successors, listing).having(absent).recoveredFrom(contents.position());
         folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
         hasCopy = true;
         LOG.warn("Recovered the catalog from this node's copy, with the members {}", successors.names());
     }
 
-    void depart(Departure departure, Group present) throws IOException {
+    void depart(Departure departure, Roster present) throws IOException {
+        noteWritesLeftOut(present);
         folder.noteDeparture(departure);
-        setAside("the members are now " + present.names());
+        setAside("the members are now " + present.group().names());
     }
 
     void setAside(String reason) throws IOException {
         folder.setAside();
         hasCopy = false;
         LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
+    }
+
+    /** Must be called before a copy is set aside that holds acknowledged writes which the catalog lacks. */
+    void noteLostWrites() throws IOException {
+        current().markUnique();
+        LOG.error(
+                "This node's copy holds acknowledged writes that the catalog has gone on without, so jobs and results "
+                        + "may be lost. It will be kept in {} until it is deleted by hand",
+                folder.asideFolder());
+    }
+
+    private void noteWritesLeftOut(Roster present) throws IOException {
+        Optional<Roster> own = roster();
+        if (own.isPresent() && present.leavesOut(current().readWatermark().position(), own.get())) {
+            noteLostWrites();
+        }
     }
 
     private void join(Roster roster) throws IOException {

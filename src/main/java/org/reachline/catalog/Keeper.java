@@ -16,14 +16,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
+import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.concurrent.SchedulingThread;
 import org.reachline.transport.Peer;
@@ -52,6 +56,7 @@ final class Keeper implements AutoCloseable {
     private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile @Nullable Standing news;
     private volatile @Nullable Run run;
+    private boolean pruned;
     private String lastTrouble = "";
 
     Keeper(Transport transport, Custody custody, IdleCopy idle, Tuning tuning, Function<Replica, Surveyor> surveyors) {
@@ -87,7 +92,9 @@ final class Keeper implements AutoCloseable {
         Optional<Replica> running =
                 replica().filter(replica -> replica.failure().isEmpty());
         if (running.isPresent() || !hasCopy()) {
-            return new Request.Look.Reply(running.map(Replica::standing).orElse(null), false);
+            Optional<Standing> own = running.map(Replica::standing);
+            Optional<Standing> earlier = own.filter(Standing::holdsLog).isPresent() ? Optional.empty() : superseded();
+            return new Request.Look.Reply(earlier.or(() -> own).orElse(null), earlier.isPresent());
         }
         return idle.look(custody.current());
     }
@@ -182,6 +189,7 @@ final class Keeper implements AutoCloseable {
         if (!current.replica().hasDiverged()) {
             throw new IOException("it starts again from its disk, since " + failure.get());
         }
+        custody.noteLostWrites();
         custody.setAside(failure.get());
     }
 
@@ -191,12 +199,16 @@ final class Keeper implements AutoCloseable {
         Optional<Roster> replacement = survey.flatMap(Survey::replacement);
         if (departure.isPresent()) {
             stop();
-            custody.depart(departure.get(), survey.orElseThrow().group());
+            custody.depart(departure.get(), survey.orElseThrow().roster());
         } else if (replacement.isPresent()) {
             stop();
             custody.replace(replacement.get());
         } else {
             current.replica().maintain();
+            if (!pruned && current.replica().hasCaughtUp()) {
+                pruned = true;
+                custody.prune();
+            }
         }
     }
 
@@ -209,6 +221,7 @@ final class Keeper implements AutoCloseable {
         try {
             Replica replica = new Replica(transport, copy.get(), custody.listing(), tuning);
             idle.forget();
+            pruned = false;
             run = new Run(replica, surveyors.apply(replica));
         } catch (IOException e) {
             idle.noteFailedStart(copy.get(), e);
@@ -235,10 +248,28 @@ final class Keeper implements AutoCloseable {
                 ? replica.get().stopWithWholeLog()
                 : idle.salvage().orElseGet(custody::emptyTable);
         stop();
+        if (table.position().equals(Position.NONE) && superseded().isPresent()) {
+            table = custody.superseded().orElseThrow().salvage();
+        }
         custody.seed(successors, absent, table);
         idle.forget();
         wake();
         return table.changedAtMillis();
+    }
+
+    /** Returns where a superseded copy stands, if it can be read and holds anything. */
+    private Optional<Standing> superseded() throws IOException {
+        try {
+            Optional<StoredCopy> stored = custody.superseded();
+            if (stored.isEmpty()) {
+                return Optional.empty();
+            }
+            // The next recovery must supersede the last one too.
+            return Optional.of(stored.get().standing().notBefore(custody.latestGeneration()))
+                    .filter(Standing::holdsLog);
+        } catch (DamageException | ReadFailure _) {
+            return Optional.empty();
+        }
     }
 
     private void stop() {

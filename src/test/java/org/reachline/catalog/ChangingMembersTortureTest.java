@@ -157,7 +157,7 @@ class ChangingMembersTortureTest {
         }
         group.restore(source);
         history = kept;
-        TestGroup.awaitClock(lost.term() - lost.roster().headStart());
+        TestGroup.awaitClock(lost.term() - lost.roster().origin().headStart());
         start(group, names());
     }
 

@@ -2,6 +2,7 @@ package org.reachline.catalog.disk;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,25 @@ public record CatalogFolder(Path folder) {
         setAside(copies());
     }
 
+    /** Lists the copies that were set aside, from the latest. */
+    public List<Copy> shelved() throws IOException {
+        List<Copy> copies = new ArrayList<>();
+        for (Path shelf : shelves()) {
+            copies.addAll(copiesIn(shelf));
+        }
+        return copies;
+    }
+
+    /** Deletes the earliest copies that were set aside. Only for a member that has caught up, and so needs none. */
+    public void prune() throws IOException {
+        for (Path shelf : Iterables.skip(shelves(), MOST_SET_ASIDE)) {
+            List<Copy> copies = copiesIn(shelf);
+            if (copies.isEmpty() || !copies.getFirst().isUnique()) {
+                Folders.deleteIfExists(shelf);
+            }
+        }
+    }
+
     /** Notes that this node is no longer a member. */
     public void noteDeparture(Departure departure) throws IOException {
         ChecksummedFile.write(departureFile(), DEPARTURE_VERSION, body -> body.write(Cbor.write(departure)));
@@ -112,15 +132,24 @@ public record CatalogFolder(Path folder) {
             Files.move(copy.folder(), shelf.resolve(copy.folder().getFileName()), StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.sync(shelf);
             DurableFiles.sync(folder);
-            Folders.deleteIfExists(asideFolder().resolve(Long.toString(number - MOST_SET_ASIDE)));
         }
     }
 
-    /** Lists the copies from the latest generation. */
+    private List<Path> shelves() throws IOException {
+        return numbersIn(asideFolder())
+                .map(number -> asideFolder().resolve(number.toString()))
+                .toList();
+    }
+
     private List<Copy> copies() throws IOException {
+        return copiesIn(folder);
+    }
+
+    /** Lists copies from the latest generation. */
+    private static List<Copy> copiesIn(Path parent) throws IOException {
         List<Copy> copies = new ArrayList<>();
-        for (long generation : numbersIn(folder).toList()) {
-            Copy copy = new Copy(folder.resolve(Long.toString(generation)));
+        for (long generation : numbersIn(parent).toList()) {
+            Copy copy = new Copy(parent.resolve(Long.toString(generation)));
             if (copy.exists()) {
                 copies.add(copy);
             }

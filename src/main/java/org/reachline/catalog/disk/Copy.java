@@ -89,8 +89,21 @@ public record Copy(Path folder) {
         ChecksummedFile.verify(groupFile());
     }
 
+    /** Notes that this copy holds writes that the catalog lacks, so that it is never deleted. */
+    public void markUnique() throws IOException {
+        DurableFiles.write(uniqueFile(), new byte[0]);
+    }
+
+    boolean isUnique() throws IOException {
+        return Folders.exists(uniqueFile());
+    }
+
     boolean exists() throws IOException {
         return Folders.exists(groupFile()) || Folders.exists(log());
+    }
+
+    private Path uniqueFile() {
+        return folder.resolve("holds-lost-writes");
     }
 
     private Path groupFile() {

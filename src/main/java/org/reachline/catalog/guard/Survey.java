@@ -29,6 +29,10 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
         return best().group();
     }
 
+    public Roster roster() {
+        return best().roster();
+    }
+
     /** Returns the nodes whose answers may matter. */
     public List<Peer> named() {
         return all().flatMap(
@@ -151,7 +155,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
         if (all().anyMatch(Standing::admitted)) {
             return highest;
         }
-        long clock = Instant.now().getEpochSecond() + best().roster().headStart();
+        long clock = Instant.now().getEpochSecond() + best().roster().origin().headStart();
         if (highest <= clock) {
             return clock;
         }

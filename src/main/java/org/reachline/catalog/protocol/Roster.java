@@ -16,9 +16,8 @@ import org.reachline.transport.Peer;
  *     cluster's, also after the credentials have changed. A copy from before they were stored may have none.
  * @param since the entry that last changed the members, or a later one
  * @param seen the nodes that are known to be or to have been members
- * @param headStart by how many seconds the terms of this generation are ahead of the clock
  */
-public record Roster(Set<String> certificates, Group group, Position since, Set<Peer> seen, long headStart) {
+public record Roster(Set<String> certificates, Group group, Position since, Set<Peer> seen, Origin origin) {
     public Roster {
         certificates = ImmutableSet.copyOf(certificates);
         seen = union(seen, group.members());
@@ -26,9 +25,8 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
 
     /** Returns the roster with which a generation starts. */
     public static Roster first(Group group, Listing listing) {
-        long headStart = Math.max(0, group.generation() - Instant.now().getEpochSecond());
         return new Roster(
-                Set.of(listing.certificate()), group, group.start(), Set.copyOf(listing.members()), headStart);
+                Set.of(listing.certificate()), group, group.start(), Set.copyOf(listing.members()), Origin.NONE);
     }
 
     /** Tells whether both are of one catalog, in any generation. */
@@ -45,6 +43,13 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
                 && !group.equals(other.group);
     }
 
+    /** Tells whether this history has no place for a write that a copy with an earlier roster has committed. */
+    public boolean leavesOut(Position write, Roster earlier) {
+        return group.generation() > earlier.group.generation()
+                ? write.compareTo(origin.inherited()) > 0
+                : outdates(earlier) && write.compareTo(since) >= 0;
+    }
+
     public boolean hasSeen(Peer node) {
         return seen.stream().anyMatch(member -> member.name().equals(node.name()));
     }
@@ -59,7 +64,7 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
     }
 
     public Roster changedTo(Group members, Position entry) {
-        return new Roster(certificates, members, entry, seen, headStart);
+        return new Roster(certificates, members, entry, seen, origin);
     }
 
     /** Returns a later roster, with all that this one remembers. */
@@ -69,17 +74,22 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
                 later.group,
                 later.since,
                 union(seen, later.seen),
-                later.headStart);
+                later.origin);
     }
 
     public Roster having(Collection<Peer> formerMembers) {
-        return new Roster(certificates, group, since, union(seen, formerMembers), headStart);
+        return new Roster(certificates, group, since, union(seen, formerMembers), origin);
+    }
+
+    public Roster recoveredFrom(Position inherited) {
+        long headStart = Math.max(0, group.generation() - Instant.now().getEpochSecond());
+        return new Roster(certificates, group, since, seen, new Origin(inherited, headStart));
     }
 
     /** Takes on the certificate of a connection file that names one of the members. */
     public Roster claimedBy(Listing listing) {
         return group.meets(listing.members())
-                ? new Roster(union(certificates, Set.of(listing.certificate())), group, since, seen, headStart)
+                ? new Roster(union(certificates, Set.of(listing.certificate())), group, since, seen, origin)
                 : this;
     }
 

@@ -30,6 +30,20 @@ public record Standing(
         return joining == null ? group : group.with(joining);
     }
 
+    public Standing notBefore(long leastTerm) {
+        return new Standing(
+                member,
+                roster,
+                group,
+                joining,
+                strangers,
+                Math.max(term, leastTerm),
+                last,
+                acknowledged,
+                admitted,
+                leads);
+    }
+
     public boolean holdsLog() {
         return !last.equals(Position.NONE);
     }

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 
@@ -70,7 +71,7 @@ public final class StoredRoster {
                 .filter(entry -> entry.position().index() > snapshot.index())
                 .toList();
         Position since = Comparators.max(members.start(), since(members, snapshot, entries, log.end()));
-        Roster roster = new Roster(Set.of(), members, since, Set.of(), 0)
+        Roster roster = new Roster(Set.of(), members, since, Set.of(), Origin.NONE)
                 .having(entries.stream()
                         .flatMap(entry -> entry.members().members().stream())
                         .toList())
@@ -79,7 +80,7 @@ public final class StoredRoster {
         return listing.members().size() > members.members().size() ? roster : roster.having(listing.members());
     }
 
-    private static Position since(Group members, Position snapshot, List<MemberEntry> entries, Position end) {
+    static Position since(Group members, Position snapshot, List<MemberEntry> entries, Position end) {
         Group previous = entries.isEmpty() ? members : entries.getFirst().before();
         // Members that the log never names were added in a part that it has lost, or has not received yet.
         Position since = previous.equals(members) ? snapshot : new Position(end.term(), end.index() + 1);

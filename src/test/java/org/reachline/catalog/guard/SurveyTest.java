@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
@@ -98,7 +99,7 @@ class SurveyTest {
     private static Standing standing(String name, long term, long index, boolean admitted, boolean leads) {
         return new Standing(
                 MemoryNetwork.peer(name),
-                new Roster(Set.of("certificate"), FIVE, FIVE.start(), Set.of(), 0),
+                new Roster(Set.of("certificate"), FIVE, FIVE.start(), Set.of(), Origin.NONE),
                 FIVE,
                 null,
                 List.of(),

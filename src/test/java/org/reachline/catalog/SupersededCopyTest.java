@@ -1,0 +1,90 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.transport.Peer;
+
+/** A copy that was set aside may still be the only one that holds a write. */
+class SupersededCopyTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "spare"})
+    void aRecoveryWhoseSourceIsLostAtOnceCanBeRunAgain(String successor) throws Exception {
+        try (TestGroup group = new TestGroup(root, 5)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start(List.of("a", "b"));
+            awaitTrue(() -> !group.member("a").members().isEmpty());
+            long generation = await(() -> group.standing("b")).term() + 5000;
+            // The source is not admitted, so it tells b of the new generation and never sends it.
+            List<Peer> successors = List.of(peer("a"), peer(successor), peer("e"));
+            new Request.Restart(new Group(generation, successors), List.of())
+                    .send(group.network.join("operator"), peer("a"), Duration.ofMinutes(1))
+                    .join();
+            awaitTrue(() -> Files.exists(CopyFiles.aside(group, "b").resolve("1/1")));
+            group.stop("a");
+            await(() -> group.standing("b"));
+
+            assertThat(group.admin().recover(List.of(), false).source()).contains(peer("b"));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void oneWithWritesThatARecoveryLacksIsNeverDeleted() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.put("job", "only on b and c");
+            String holder = group.leader();
+            group.stop(group.names);
+            group.start("a");
+            await(() -> group.standing("a"));
+            List<Peer> members = group.admin().recover(List.of(), false).members();
+            group.start(holder);
+            awaitTrue(() -> !group.member(holder).isMember());
+            group.stop(holder);
+            CatalogFolder folder = new CatalogFolder(group.folder(holder));
+            shelveEmptyCopies(folder, members);
+
+            group.add(holder);
+
+            awaitTrue(() -> Files.notExists(folder.asideFolder().resolve("2")));
+            assertThat(folder.asideFolder().resolve("1/1")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void noneIsDeletedBeforeTheMemberHasCaughtUp() throws IOException {
+        CatalogFolder folder = new CatalogFolder(root);
+
+        shelveEmptyCopies(folder, List.of(peer("a")));
+
+        assertThat(folder.shelved()).hasSize(21);
+    }
+
+    private static void shelveEmptyCopies(CatalogFolder folder, List<Peer> members) throws IOException {
+        for (int i = 0; i < 21; i++) {
+            folder.join(TestGroup.roster(new Group(1, members)));
+            folder.setAside();
+        }
+    }
+}

@@ -1,5 +1,6 @@
 package org.reachline.symbolic;
 
+import static com.google.common.base.Preconditions.checkState;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.reachline.symbolic.marking.Words;
@@ -118,9 +119,12 @@ public final class KeyTable {
         rebuild(FEWEST_SLOTS + 3L * size / 2);
     }
 
-    /** Grows at once to hold so many keys, if it would have to. It leaves as little room as {@link #makeRoom} would. */
+    /**
+     * Grows at once to hold so many keys in all, if it would have to. It leaves as little room as {@link #makeRoom} would.
+     * A table that has grown while memory was short may already hold more than {@link #mostSize}.
+     */
     public void reserve(int keys) {
-        if (keys > mostSize) {
+        if (keys > Math.max(size, mostSize)) {
             long room = memory.roomBytes();
             int percent = room > 2 * memory.heldBytes()
                     ? FULLEST_PERCENT_IF_SMALL
@@ -144,6 +148,7 @@ public final class KeyTable {
     }
 
     private void rebuild(long newSlots) {
+        checkState(newSlots > size, "a search ends only at a free slot");
         int[] old = cells;
         int[] table = allocate(newSlots);
         for (int from = 0; from < old.length; from += words + 1) {

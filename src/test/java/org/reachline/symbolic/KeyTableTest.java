@@ -1,5 +1,6 @@
 package org.reachline.symbolic;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,25 @@ class KeyTableTest {
             int[] words = {key, 0};
             table.add(table.find(words, 0), words, 0, 1);
             assertThat(table.cells).isSameAs(reserved);
+        }
+    }
+
+    /** The pieces of a checkpoint each name their own size, which may be less than what has arrived before them. */
+    @ParameterizedTest
+    @CsvSource({"5, 90", "7, 90", "9, 90", "7, 50", "7, 10"})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void reservingForFewerKeysThanItHoldsLosesNone(int tenthsReserved, int percentOfMemoryHeld) {
+        MemoryAccount memory = new MemoryAccount(new MemoryPool(100 << 20));
+        memory.take((long) percentOfMemoryHeld << 20);
+        KeyTable table = new KeyTable(2, 0x9E3779B97F4A7C15L, memory);
+        int keys = 10_000;
+        for (int key = 0; key < keys; key++) {
+            table.reserve(key * tenthsReserved / 10);
+            int[] words = {key, 0};
+            table.add(table.find(words, 0), words, 0, key + 1);
+        }
+        for (int key = 0; key < keys; key++) {
+            assertThat(table.value(table.find(new int[] {key, 0}, 0))).isEqualTo(key + 1);
         }
     }
 }

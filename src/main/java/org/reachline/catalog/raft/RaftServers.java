@@ -73,6 +73,7 @@ final class RaftServers {
         try {
             synchronized (division) { // Ratis starts an election under this lock.
                 division.getRaftServer().start();
+                CloseWatch.start(division);
                 membership.review();
             }
         } catch (IOException | RuntimeException e) {

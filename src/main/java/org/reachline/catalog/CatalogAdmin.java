@@ -27,11 +27,16 @@ import org.reachline.transport.Transport;
 public final class CatalogAdmin {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     /** Is more terms than the lost members can have gone through without the survivors. */
     private static final long TERM_LEAP = 1000;
+
+    private interface LeaderStep<T> {
+        Optional<T> take(Standing leader) throws ExecutionException, InterruptedException;
+    }
 
     private final Transport transport;
     private final List<Peer> known;
@@ -49,6 +54,16 @@ public final class CatalogAdmin {
 
     /** Makes a running node a member in place of another, dead or alive, and returns the members. */
     public List<Peer> replace(String formerName, Peer successor) throws IOException, InterruptedException {
+        var _ = beginToReplace(formerName, successor);
+        requireSuccession(formerName, successor);
+        List<Peer> members = regroup(successor, group -> group.without(formerName));
+        requireSuccession(formerName, successor);
+        return members;
+    }
+
+    /** Takes the first step of {@link #replace}, and returns the members with the successor among them. */
+    public List<Peer> beginToReplace(String formerName, Peer successor)
+            throws IOException, InterruptedException {
         checkArgument(!formerName.equals(successor.name()), "a member cannot replace itself; restart it instead");
         Group before = awaitLeader(knownAnd(List.of(successor)), _ -> true).group();
         checkArgument(
@@ -56,20 +71,20 @@ public final class CatalogAdmin {
                 "%s is not one of the catalog's members %s",
                 formerName,
                 before.names());
-        // A replacement that broke off leaves both as members too, but then the successor is not among the known ones.
-        checkArgument(
-                !(known.contains(successor)
-                        && before.contains(successor)
-                        && before.member(formerName).isPresent()),
-                "%s is a member already; name a node that is not",
-                successor.name());
-        return regroup(
-                successor, group -> group.contains(successor) ? group.without(formerName) : group.with(successor));
+        Census.take(transport, List.of(successor)).requireAnswers(List.of(successor));
+        requireSuccession(formerName, successor);
+        return add(successor);
+    }
+
+    /** Returns the members as the leader has them. */
+    public List<Peer> members() throws IOException, InterruptedException {
+        return awaitLeader(known, _ -> true).group().members();
     }
 
     /**
      * Starts the catalog anew from the most complete copy that survives, on those of its members that answer and on the
-     * given further nodes. Refuses while a majority of the members counts. Former members that return set their copies
+     * given further nodes. Refuses while a majority of the members counts, unless that is the outcome of a recovery that the known
+     * members do not show yet. Former members that return set their copies
      * aside.
      *
      * @param mayStartEmpty allows an empty catalog if no node that answers has a copy
@@ -78,6 +93,12 @@ public final class CatalogAdmin {
         Census census = settledCensus(knownAnd(additions));
         census.requireAnswers(additions);
         if (census.leader().isPresent() || census.majorityCounts()) {
+            Group group = census.leader().or(census::mostComplete).orElseThrow().group();
+            if (isUnrecordedRecovery(group, additions)) {
+                List<Peer> absent =
+                        known.stream().filter(node -> !group.contains(node)).toList();
+                return new Recovery(Optional.empty(), Optional.empty(), absent, group.members(), true);
+            }
             throw new IOException(
                     "a majority of the catalog's members is alive, so it needs no recovery; replace its dead members instead");
         }
@@ -109,7 +130,8 @@ public final class CatalogAdmin {
                 best.map(Standing::member),
                 Optional.of(changedAtMillis).filter(millis -> millis > 0).map(Instant::ofEpochMilli),
                 former.stream().filter(member -> !census.holdsCopy(member)).toList(),
-                successors.members());
+                successors.members(),
+                false);
     }
 
     /** Gives a majority that has only just started the time to count again by itself. */
@@ -136,27 +158,67 @@ public final class CatalogAdmin {
         }
     }
 
-    /** Changes one member at a time, until the step changes nothing. */
+    private void requireSuccession(String formerName, Peer successor) throws IOException, InterruptedException {
+        Request.Succession request = new Request.Succession(formerName, successor.name());
+        checkArgument(
+                withLeader(successor, leader -> Optional.of(ask(leader, request))),
+                "%s is a member already; name a node that is not",
+                successor.name());
+    }
+
+    /** Changes one member, and returns once the leader shows the change. */
     private List<Peer> regroup(Peer newcomer, UnaryOperator<Group> step) throws IOException, InterruptedException {
         Census.take(transport, List.of(newcomer)).requireAnswers(List.of(newcomer));
+        return withLeader(newcomer, leader -> {
+            Group wanted = step.apply(leader.group());
+            if (wanted.equals(leader.group())) {
+                return Optional.of(wanted.members());
+            }
+            var _ = ask(leader, new Request.Regroup(wanted));
+            return Optional.empty();
+        });
+    }
+
+    /** Repeats a step, with whichever member leads, until it has a result. */
+    private <T> T withLeader(Peer newcomer, LeaderStep<T> step) throws IOException, InterruptedException {
         Stopwatch time = Stopwatch.createStarted();
         String obstacle = "it took too long";
         do {
-            Standing leader = awaitLeader(knownAnd(List.of(newcomer)), standing -> standing.joining() == null);
-            Group wanted = step.apply(leader.group());
-            if (wanted.equals(leader.group())) {
-                return wanted.members();
-            }
             try {
-                new Request.Regroup(wanted)
-                        .send(transport, leader.member(), CHANGE_TIMEOUT)
-                        .get();
+                time.stop();
+                Standing leader = awaitIdleLeader(knownAnd(List.of(newcomer)));
+                time.start();
+                Optional<T> result = step.take(leader);
+                if (result.isPresent()) {
+                    return result.get();
+                }
             } catch (ExecutionException e) {
                 obstacle = String.valueOf(Throwables.getRootCause(e).getMessage());
                 Thread.sleep(PAUSE);
             }
         } while (time.elapsed().compareTo(CHANGE_TIMEOUT) < 0);
         throw new IOException("the change of the catalog's members is not complete: " + obstacle);
+    }
+
+    private <R> R ask(Standing leader, Request<R> request) throws ExecutionException, InterruptedException {
+        return request.send(transport, leader.member(), STEP_TIMEOUT).get();
+    }
+
+    /** Tells whether a recovery has made this group, with these further nodes, and the known members are from before. */
+    private boolean isUnrecordedRecovery(Group group, List<Peer> additions) {
+        return group.generation() > CatalogMember.FIRST_GENERATION
+                && additions.stream().allMatch(group::contains)
+                && !group.names().equals(known.stream().map(Peer::name).sorted().toList());
+    }
+
+    /** A change that is under way may take any time, since the leader gives it up once its copy stands still. */
+    private Standing awaitIdleLeader(List<Peer> nodes) throws IOException, InterruptedException {
+        Standing leader = awaitLeader(nodes, _ -> true);
+        while (leader.joining() != null) {
+            Thread.sleep(PAUSE);
+            leader = awaitLeader(nodes, _ -> true);
+        }
+        return leader;
     }
 
     private Standing awaitLeader(List<Peer> nodes, Predicate<Standing> wanted)

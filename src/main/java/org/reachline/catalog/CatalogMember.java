@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
-    private static final long FIRST_GENERATION = 1;
+    static final long FIRST_GENERATION = 1;
 
     private final Keeper keeper;
     private final Reception reception;
@@ -37,7 +37,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     private CatalogMember(Keeper keeper) {
         this.keeper = keeper;
-        reception = new Reception(keeper);
+        reception = new Reception(keeper, this::lead);
     }
 
     /**
@@ -48,6 +48,10 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         CatalogFolder files = new CatalogFolder(folder);
         checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
         files.seed(Roster.first(new Group(FIRST_GENERATION, listing.members()), listing), files.emptyTable());
+    }
+
+    public static boolean hasCopyIn(Path folder) throws IOException {
+        return new CatalogFolder(folder).current().isPresent();
     }
 
     /** Serves {@link Topic#CATALOG}, and returns at once. */
@@ -68,7 +72,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                 && listing.members().stream()
                         .anyMatch(peer -> peer.name().equals(transport.self().name()))) {
             LOG.warn("This node is listed as a catalog member but has no copy, and waits for one from a leader. "
-                    + "A new cluster needs 'reachline cluster form' first; one that has lost every copy, "
+                    + "A new cluster needs 'reachline cluster form' while this node is stopped; one that has lost every copy, "
                     + "'reachline catalog recover'");
         }
         Keeper keeper = new Keeper(

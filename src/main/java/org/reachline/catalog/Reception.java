@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
@@ -19,10 +20,12 @@ final class Reception implements AutoCloseable {
     private static final int MAX_WAITING_CALLS = 64;
 
     private final Keeper keeper;
+    private final Supplier<Optional<Catalog.Lead>> lead;
     private final ExecutorService thread = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
 
-    Reception(Keeper keeper) {
+    Reception(Keeper keeper, Supplier<Optional<Catalog.Lead>> lead) {
         this.keeper = keeper;
+        this.lead = lead;
     }
 
     CompletableFuture<byte[]> answer(byte[] request) {
@@ -43,6 +46,12 @@ final class Reception implements AutoCloseable {
                 case Request.Raft call ->
                     CompletableFuture.completedFuture(replicaFor(call.caller()).answer(call));
                 case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
+                case Request.Succession(String former, String successor) ->
+                    Successions.note(
+                            lead.get().orElseThrow(() -> new IOException("this member does not lead")),
+                            replica().group(),
+                            former,
+                            successor);
                 case Request.Restart restart -> keeper.restart(restart.successors(), restart.absent());
             };
             return reply.thenApply(Cbor::write);

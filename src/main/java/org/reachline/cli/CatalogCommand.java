@@ -42,7 +42,11 @@ final class CatalogCommand {
                     String successor)
             throws IOException, InterruptedException {
         Peer node = runningNode(connection, successor);
-        change(connection, admin -> admin.replace(former, node));
+        change(connection, admin -> {
+            // However far the rest gets, the file then names a member through which it can be finished.
+            save(connection, admin.beginToReplace(former, node));
+            return admin.replace(former, node);
+        });
     }
 
     @Command(name = "add", description = "Make a running node one more member.")
@@ -89,11 +93,21 @@ final class CatalogCommand {
             members = change.apply(new CatalogAdmin(transport, cluster.catalog()));
         }
         out().println("The catalog's members are now " + names(members) + ".");
-        cluster.withCatalog(members).write(connection.file());
+        save(connection, members);
         out().println("Updated " + connection.file() + ". Replace its other copies with it.");
     }
 
+    private static void save(Connection connection, List<Peer> members) throws IOException {
+        connection.read().withCatalog(members).write(connection.file());
+    }
+
     private void describe(Recovery recovery) {
+        String holders = recovery.unheard().isEmpty() ? "a damaged or restored disk" : names(recovery.unheard());
+        if (recovery.earlier()) {
+            out().println("The catalog has been recovered already.");
+            out().println("May be lost: jobs and results that only " + holders + " held.");
+            return;
+        }
         if (recovery.source().isEmpty()) {
             out().println(
                             "No node that answered has a copy. All jobs and results are lost, and the catalog starts empty.");
@@ -104,7 +118,6 @@ final class CatalogCommand {
                 .orElse("at any time");
         out().println("Kept the copy of "
                 + Printable.lines(recovery.source().get().name()) + ".");
-        String holders = recovery.unheard().isEmpty() ? "a damaged or restored disk" : names(recovery.unheard());
         out().println("May be lost: jobs and results acknowledged " + since + " that only " + holders + " held.");
     }
 

@@ -87,6 +87,14 @@ public sealed interface Request<R> {
         }
     }
 
+    /** Tells the leader of a replacement, before and after each step. The reply is whether it may go on. */
+    record Succession(String former, String successor) implements Request<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
     /**
      * Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0.
      *

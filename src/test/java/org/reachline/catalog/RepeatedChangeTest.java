@@ -1,0 +1,166 @@
+package org.reachline.catalog;
+
+import org.reachline.catalog.protocol.Request;
+import org.reachline.store.Cbor;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import com.google.common.reflect.Reflection;
+import org.reachline.catalog.protocol.Group;
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.transport.Peer;
+
+/** Changes of members that meet writes, an old connection file, or what an interrupted command has left. */
+class RepeatedChangeTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aLeaderThatIsReplacedWhileItWritesEndsItsLeadAndCanBeAddedAgain() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.start("spare");
+            String leader = group.leader();
+            Catalog.Lead lead = group.leads().get(leader);
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+                while (!lead.ended().isDone()) {
+                    // Without waiting, so that a write arrives at whatever moment Ratis closes.
+                    var _ = lead.write(Map.of("busy", "yes".getBytes(UTF_8)), Set.of());
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+                }
+            });
+
+            group.admin().replace(leader, peer("spare"));
+
+            awaitTrue(writer::isDone);
+            awaitTrue(() -> !group.member(leader).isMember());
+            assertThat(group.admin().add(peer(leader))).hasSize(4);
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aMemberIsNoSuccessorWhateverTheFileSaysOfIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            Peer relabelled = new Peer("b", peer("b").host(), peer("b").port(), "another label");
+            assertThatThrownBy(() -> group.admin().replace("a", relabelled)).hasMessageContaining("b is a member already");
+            assertThatThrownBy(() -> admin(group, List.of(peer("c"))).replace("a", peer("b")))
+                    .hasMessageContaining("b is a member already");
+            assertThat(group.admin().members()).hasSize(3);
+        }
+    }
+
+    @Test
+    void aReplacementIsFinishedFromAnyStepButNotMadeTwice() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.start("spare");
+            List<Peer> both = group.admin().beginToReplace("a", peer("spare"));
+
+            assertThat(admin(group, both).replace("a", peer("spare"))).containsExactly(peer("spare"));
+            awaitTrue(() -> !group.member("a").isMember());
+            assertThat(admin(group, both).replace("a", peer("spare"))).containsExactly(peer("spare"));
+
+            admin(group, both).add(peer("a"));
+            assertThatThrownBy(() -> admin(group, both).replace("a", peer("spare")))
+                    .hasMessageContaining("spare is a member already");
+        }
+    }
+
+    @Test
+    void aRecoveryThatTheFileDoesNotShowIsReportedAgain() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start(List.of("a", "spare"));
+            await(() -> group.standing("a"));
+            List<Peer> spare = List.of(peer("spare"));
+            Recovery first = group.admin().recover(spare, false);
+
+            Recovery again = group.admin().recover(spare, false);
+
+            assertThat(again.earlier()).isTrue();
+            assertThat(again.members()).isEqualTo(first.members());
+            assertThat(again.unheard()).containsExactly(peer("b"), peer("c"));
+            assertThatThrownBy(() -> admin(group, first.members()).recover(spare, false))
+                    .hasMessageContaining("needs no recovery");
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aNodeThatTwoCommandsNameTakesThePlaceOfOneMember() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.start("spare");
+            Catalog.Lead lead = group.leads().get(group.leader());
+            assertThat(Successions.note(lead, new Group(1, group.peers()), "b", "spare").join())
+                    .isTrue();
+
+            group.admin().replace("a", peer("spare"));
+
+            assertThatThrownBy(() -> group.admin().replace("b", peer("spare")))
+                    .hasMessageContaining("spare is a member already");
+        }
+    }
+
+    @Test
+    void aChangeWhoseCopyTakesLongIsWaitedFor() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            for (int value = 0; value < 26; value++) {
+                group.put("job" + value, "x".repeat(1_000_000));
+            }
+            Duration eachPart = Duration.ofSeconds(1);
+            try (CatalogMember _ = CatalogMember.start(
+                    slowlyServing(group.network.join("spare"), eachPart), group.folder("spare"), TestGroup.listing(group.peers()))) {
+                var _ = new Request.Regroup(new Group(1, List.of(peer("a"), peer("spare"))))
+                        .send(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(5));
+                await(() -> group.standing("a").filter(leader -> leader.joining() != null));
+
+                assertThat(group.admin().add(peer("spare"))).hasSize(2);
+            }
+        }
+    }
+
+    /** Returns a transport that takes in the parts of a snapshot slowly. */
+    private static Transport slowlyServing(Transport transport, Duration eachPart) {
+        return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
+            if (!method.getName().equals("serve")) {
+                return method.invoke(transport, arguments);
+            }
+            @SuppressWarnings("unchecked")
+            var service = (Function<byte[], CompletableFuture<byte[]>>) arguments[1];
+            transport.serve((Topic) arguments[0], request -> {
+                boolean part = Cbor.read(request, Request.class) instanceof Request.Raft call
+                        && call.kind() == Request.Raft.Kind.SNAPSHOT;
+                Executor later = CompletableFuture.delayedExecutor(part ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS);
+                return CompletableFuture.completedFuture(request).thenComposeAsync(service, later);
+            });
+            return null;
+        });
+    }
+
+    private static CatalogAdmin admin(TestGroup group, List<Peer> known) {
+        return new CatalogAdmin(group.network.join("operator"), known);
+    }
+}

@@ -63,7 +63,7 @@ final class ClusterCommand {
                             defaultValue = "0",
                             description = "The first of two ports for each node. Default: free ones.")
                     int port)
-            throws IOException {
+            throws IOException, InterruptedException {
         checkArgument(nodes.orElse(1) > 0, "--nodes must be at least 1");
         LocalCluster cluster = folder.cluster();
         cluster.up(nodes.orElse(0), port, limits.threadsOr(0), limits.memoryBytesOr(0), retention.daysOr(0));

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.cli.option.LastAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,7 +15,6 @@ import org.reachline.cli.option.Identity;
 import org.reachline.cli.option.Limits;
 import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.process.HeapWatch;
@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
         description = "Run one node of a cluster, until it is stopped. Stopping it at any moment is safe.")
 final class NodeCommand implements Callable<Integer> {
     private static final String LOG_LEVEL = "org.slf4j.simpleLogger.log.org.reachline";
+    private static final Duration PORT_RETRY = Duration.ofSeconds(5);
     private static final long LEAST_BYTES_TO_WARM_UP = 1 << 30;
 
     @Mixin
@@ -60,13 +61,10 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFile cluster = connection.read();
-        Peer self = identity.self(cluster);
+        Peer self = identity.self(cluster, new LastAddress(data));
         System.getProperties().putIfAbsent(LOG_LEVEL, "info");
         String listenHost = identity.listenHost(self, cluster);
-        double retentionDays =
-                retention.daysOr((double) LedgerLimits.DEFAULT.retention().toDays());
-        Duration kept = Duration.ofSeconds(
-                (long) Math.ceil(retentionDays * Duration.ofDays(1).toSeconds()));
+        Duration kept = retention.given().orElse(null);
         NodeConfig config =
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), kept);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
@@ -74,6 +72,7 @@ final class NodeCommand implements Callable<Integer> {
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
                 var _ = warms ? WarmUp.start(data.resolve("warm-up"), config.memoryBytes(), node::idle) : null) {
+            new LastAddress(data).remember(self);
             log.info(
                     "{} listens on {}:{}, with {} threads and {} MiB",
                     self.name(),
@@ -83,13 +82,30 @@ final class NodeCommand implements Callable<Integer> {
                     config.memoryBytes() >> 20);
             node.whenCatalogMember().join();
             InetSocketAddress api = new InetSocketAddress(listenHost, ClusterFile.apiPort(self));
-            try (ApiServer server = new ApiServer(node.jobs(), cluster.credentials(), api);
+            try (ApiServer server = serve(node, cluster, api, !cluster.lists(self));
                     var _ = warms ? MemberWarmUp.start(cluster, self) : null) {
                 log.info("Serving the API and the web page on port {}", server.port());
                 Thread.currentThread().join();
             }
         }
         return ExitCode.CLEAN;
+    }
+
+    /** A member that was started as a worker waits for its port, since the catalog already counts on it. */
+    private static ApiServer serve(Node node, ClusterFile cluster, InetSocketAddress api, boolean promoted)
+            throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return new ApiServer(node.jobs(), cluster.credentials(), api);
+            } catch (IOException e) {
+                if (!promoted) {
+                    throw e;
+                }
+                LoggerFactory.getLogger(NodeCommand.class)
+                        .error("This member serves no clients, and keeps trying: {}", e.getMessage());
+                Thread.sleep(PORT_RETRY);
+            }
+        }
     }
 
     /** Nodes on loopback or with little memory share their machine, and would slow each other. */

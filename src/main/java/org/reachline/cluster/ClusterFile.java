@@ -54,6 +54,11 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
         }
     }
 
+    /** Tells whether a member has a node's name. Its machine's label may be another. */
+    public boolean lists(Peer node) {
+        return catalog.stream().anyMatch(member -> member.name().equals(node.name()));
+    }
+
     /** Only its owner can read a new file. One that exists keeps its owner, group and mode. */
     public void write(Path file) throws IOException {
         DurableFiles.rewrite(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));

@@ -1,5 +1,9 @@
 package org.reachline.cli;
 
+import org.reachline.cli.option.LastAddress;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,5 +42,18 @@ class NodeCommandTest {
                 .hasMessageContainingAll("localhost means", "--listen");
         assertThat(new Identity().listenHost(self, cluster.withCatalog(List.of(self))))
                 .isEqualTo("localhost");
+    }
+
+    @Test
+    void aMemberThatWasReplacedKeepsItsAddress(@TempDir Path data) throws IOException {
+        Peer former = new Peer("alpha", "192.0.2.1", 7500, "a");
+        ClusterFile cluster = ClusterFile.create(List.of(new Peer("beta", "192.0.2.2", 7400, "b")));
+        Identity identity = CommandLine.populateCommand(new Identity(), "--name=alpha");
+        LastAddress last = new LastAddress(data);
+        assertThatThrownBy(() -> identity.self(cluster, last)).hasMessageContaining("give --host");
+
+        last.remember(former);
+
+        assertThat(identity.self(cluster, last)).isEqualTo(former);
     }
 }

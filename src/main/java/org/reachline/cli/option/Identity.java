@@ -83,8 +83,8 @@ public final class Identity {
         return Optional.ofNullable(new InetSocketAddress(node.host(), 0).getAddress());
     }
 
-    /** A catalog member, known by its name or by its address, takes the rest from the connection file. */
-    public Peer self(ClusterFile cluster) throws IOException {
+    /** A catalog member, known by its name or by its address, takes the rest from the connection file. A former one keeps its address. */
+    public Peer self(ClusterFile cluster, LastAddress lastAddress) throws IOException {
         checkArgument(port == null || (port > 0 && port <= HIGHEST_PORT), "--port must be from 1 to %s", HIGHEST_PORT);
         int chosenPort = Objects.requireNonNullElse(port, DEFAULT_PORT);
         String chosenName = name != null ? name : Node.hostName() + (port == null ? "" : "-" + port);
@@ -104,11 +104,18 @@ public final class Identity {
                         Objects.requireNonNullElse(machine, member.machine()));
             }
         }
-        checkArgument(
-                host != null
-                        || InetAddress.getByName(cluster.catalog().getFirst().host())
-                                .isLoopbackAddress(),
-                "the cluster spans machines: give --host, the address at which the others reach this node");
+        if (host == null
+                && !InetAddress.getByName(cluster.catalog().getFirst().host()).isLoopbackAddress()) {
+            Optional<Peer> last = lastAddress.of(chosenName);
+            checkArgument(
+                    last.isPresent(),
+                    "the cluster spans machines: give --host, the address at which the others reach this node");
+            return new Peer(
+                    chosenName,
+                    last.get().host(),
+                    Objects.requireNonNullElse(port, last.get().port()),
+                    Objects.requireNonNullElse(machine, last.get().machine()));
+        }
         return new Peer(
                 chosenName,
                 Objects.requireNonNullElse(host, "127.0.0.1"),

@@ -1,5 +1,7 @@
 package org.reachline.cli.option;
 
+import java.util.Optional;
+import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import org.jspecify.annotations.Nullable;
@@ -12,8 +14,13 @@ public final class Retention {
     @Option(
             names = "--retention-days",
             paramLabel = "DAYS",
-            description = "For how many days of the cluster's running time ended jobs are kept. Default: 30.")
+            description = "For how many days of the cluster's running time ended jobs are kept. Default: as before, or 30.")
     private @Nullable Double days;
+
+    public Optional<Duration> given() {
+        return Optional.ofNullable(days)
+                .map(_ -> Duration.ofSeconds((long) Math.ceil(daysOr(0) * Duration.ofDays(1).toSeconds())));
+    }
 
     public double daysOr(double otherwise) {
         if (days == null) {

@@ -49,7 +49,6 @@ public final class JobLedger {
 
     private final Catalog.Lead lead;
     private final Environment environment;
-    private final Duration retention;
     private final Footprint footprint = new Footprint();
     private final Admission admission;
     private final SourceParts parts;
@@ -63,7 +62,6 @@ public final class JobLedger {
     public JobLedger(Catalog.Lead lead, Environment environment, LedgerLimits limits) {
         this.lead = lead;
         this.environment = environment;
-        retention = limits.retention();
         admission = new Admission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
@@ -183,14 +181,14 @@ public final class JobLedger {
         return Records.read(Records.get(lead, RESULT + job.id()), Packed.class);
     }
 
-    /** Lets time pass, and forgets the jobs that are past their retention. Is to be called about twice a second. */
-    public void forgetOldJobs() {
+    /** Lets time pass, and forgets the jobs that are past a retention. Is to be called about twice a second. */
+    public void forgetOldJobs(Duration retention) {
         uptime.advance();
         if (!entries.isEmpty()) {
             uptime.store(ended.size() < entries.size(), retention);
         }
         Set<String> deletes = new HashSet<>();
-        for (int count = 0; count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst()); count++) {
+        for (int count = 0; count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst(), retention); count++) {
             forget(ended.removeFirst(), deletes);
         }
         if (!deletes.isEmpty()) {
@@ -198,7 +196,7 @@ public final class JobLedger {
         }
     }
 
-    private boolean expired(LedgerEntry entry) {
+    private boolean expired(LedgerEntry entry, Duration retention) {
         return uptime.nowMillis() - entry.ended().join().endedUptimeMillis() > retention.toMillis();
     }
 

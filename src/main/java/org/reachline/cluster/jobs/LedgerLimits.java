@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param heapBytes for keeping track of the jobs and the parts of their sources
  * @param diskBytes of compressed sources and results
- * @param retention how long a job is kept after it has ended, by the {@link UptimeClock}
+ * @param retention how long a job is kept after it has ended, by the {@link UptimeClock}, if no member says otherwise
  */
 public record LedgerLimits(int openJobs, int openJobsOfOneOwner, long heapBytes, long diskBytes, Duration retention) {
     public static final LedgerLimits DEFAULT =

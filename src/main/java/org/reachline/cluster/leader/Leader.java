@@ -1,5 +1,7 @@
 package org.reachline.cluster.leader;
 
+import org.reachline.cluster.jobs.RetentionLedger;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -32,8 +34,10 @@ public final class Leader {
 
     private static final long HOUSEKEEPING_MILLIS = 500;
 
-    private final Lead lead;
+    private static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
+    private final Lead lead;
+    private final RetentionLedger retention;
     private final Scheduler scheduler;
     private final LostNodes lost;
     private final Sessions sessions;
@@ -43,6 +47,7 @@ public final class Leader {
 
     public Leader(
             Peer self,
+            String release,
             Catalog.Lead catalog,
             Supplier<List<Peer>> catalogMembers,
             Environment environment,
@@ -55,7 +60,8 @@ public final class Leader {
         NodeLedger nodes = new NodeLedger(catalog);
         this.scheduler = new Scheduler(lead, nodes.read());
         this.lost = new LostNodes(environment, nodes);
-        this.sessions = new Sessions(lead, scheduler, lost);
+        this.retention = new RetentionLedger(catalog, self, limits.retention());
+        this.sessions = new Sessions(lead, release, scheduler, lost, retention);
         this.desk = new Desk(lead, catalog, scheduler, lost, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();
         Metrics.register(scheduler, meters);
@@ -89,7 +95,7 @@ public final class Leader {
         long nowMillis = lead.environment().nowMillis();
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
-            lead.jobs().forgetOldJobs();
+            lead.jobs().forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
             if (scheduler.settled()) {
                 lost.review();
             }

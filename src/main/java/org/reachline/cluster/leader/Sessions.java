@@ -1,5 +1,6 @@
 package org.reachline.cluster.leader;
 
+import org.reachline.cluster.jobs.RetentionLedger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +36,9 @@ final class Sessions {
     private final Lead lead;
     private final Environment environment;
     private final Scheduler scheduler;
+    private final String release;
     private final LostNodes lost;
+    private final RetentionLedger retention;
     private final Map<Long, Session> byNumber = new LinkedHashMap<>();
     private final Map<String, Long> latestByNode = new HashMap<>();
     private final Set<Session> withNews = new LinkedHashSet<>();
@@ -45,7 +48,9 @@ final class Sessions {
     private long lastNumber;
     private long lookedMillis;
 
-    Sessions(Lead lead, Scheduler scheduler, LostNodes lost) {
+    Sessions(Lead lead, String release, Scheduler scheduler, LostNodes lost, RetentionLedger retention) {
+        this.release = release;
+        this.retention = retention;
         this.lost = lost;
         this.lead = lead;
         this.environment = lead.environment();
@@ -59,6 +64,10 @@ final class Sessions {
         Session held = byNumber.get(seek.session());
         if (held != null) {
             held.reachBy(sender);
+            return;
+        }
+        if (!seek.release().equals(release)) {
+            sender.answer(new Packet.OtherRelease(release));
             return;
         }
         Optional<Peer> namesake = namesake(seek.worker());
@@ -173,6 +182,7 @@ final class Sessions {
         Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
         Session session = new Session(hello.peer(), number, sender, environment.nowMillis());
         lost.joined(hello.peer());
+        retention.hear(hello.peer(), hello.retentionMillis());
         latestByNode.put(node, number);
         byNumber.put(number, session);
         directory.ifPresent(known -> send(session, known));

@@ -1,5 +1,8 @@
 package org.reachline.cluster.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import org.reachline.cluster.jobs.RetentionLedger;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -56,9 +59,11 @@ public final class Node implements AutoCloseable {
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         EventLoop loop = own(new EventLoop(transport));
-        Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version());
+        Duration retention = config.retention();
+        long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
+        Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version(), retentionMillis);
         worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
-        Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT.withRetention(config.retention()));
+        Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
         transport.converse(Topic.SCHEDULE, loop.start(roles));
@@ -66,7 +71,14 @@ public final class Node implements AutoCloseable {
 
     /** Prepares the folder of one of a new cluster's catalog members. This is done once, before its first start. */
     public static void formCatalog(ClusterFile cluster, Path data) throws IOException {
-        CatalogMember.form(data.resolve(CATALOG_FOLDER), listing(cluster));
+        try (FileChannel lock = lockFile(data)) {
+            checkArgument(lock.tryLock() != null, "a node is running on %s; stop that node first", data);
+            CatalogMember.form(data.resolve(CATALOG_FOLDER), listing(cluster));
+        }
+    }
+
+    public static boolean holdsCatalog(Path data) throws IOException {
+        return CatalogMember.hasCopyIn(data.resolve(CATALOG_FOLDER));
     }
 
     /** Returns the default label of this machine. */
@@ -131,12 +143,14 @@ public final class Node implements AutoCloseable {
     }
 
     private void lock(Path data) throws IOException {
-        Files.createDirectories(data);
-        FileChannel lock =
-                own(FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-        if (lock.tryLock() == null) {
+        if (own(lockFile(data)).tryLock() == null) {
             throw new IOException("another node is using " + data);
         }
+    }
+
+    private static FileChannel lockFile(Path data) throws IOException {
+        Files.createDirectories(data);
+        return FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     private <T extends AutoCloseable> T own(T part) {

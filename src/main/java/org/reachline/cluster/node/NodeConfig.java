@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import org.reachline.transport.Peer;
  * @param listenHost the address that it binds
  * @param data a folder of its own
  * @param memoryBytes what its engines may hold between them
- * @param retention how long ended jobs are kept while this node leads
+ * @param retention how long ended jobs are to be kept, if the operator has said so
  */
 public record NodeConfig(
         ClusterFile cluster,
@@ -23,10 +24,10 @@ public record NodeConfig(
         Path data,
         int threads,
         long memoryBytes,
-        Duration retention) {
+        @Nullable Duration retention) {
     public NodeConfig {
         checkArgument(threads > 0, "a node needs at least one thread");
         checkArgument(memoryBytes > 0, "a node needs some memory");
-        checkArgument(retention.isPositive(), "results must be kept for some time");
+        checkArgument(retention == null || retention.isPositive(), "results must be kept for some time");
     }
 }

@@ -1,5 +1,8 @@
 package org.reachline.cluster.node;
 
+import org.reachline.check.Failures;
+import org.reachline.cluster.RefusedException;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.transport.Peer;
@@ -11,10 +14,13 @@ public final class Readiness {
 
     /**
      * Completes with whether the node is in session with the leader and, if asked, a catalog member that has caught up.
+     * Fails if the leader will never take it.
      */
     public static CompletableFuture<Boolean> of(Peer node, boolean asMember, Transport transport) {
         return new RemoteJobService(transport, () -> Optional.of(node))
                 .ready(asMember)
-                .exceptionally(_ -> false);
+                .exceptionallyCompose(failure -> Failures.cause(failure) instanceof RefusedException refusal
+                        ? CompletableFuture.failedFuture(new IOException(node.name() + " is refused: " + refusal.getMessage()))
+                        : CompletableFuture.completedFuture(false));
     }
 }

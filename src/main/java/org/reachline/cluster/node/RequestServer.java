@@ -1,5 +1,7 @@
 package org.reachline.cluster.node;
 
+import org.reachline.cluster.RefusedException;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,10 +71,16 @@ final class RequestServer {
             case Request.GetStatus _ -> atDesk(Desk::status);
             case Request.GetMetrics _ ->
                 CompletableFuture.completedFuture(term().meters().scrape());
-            case Request.IsReady(boolean asMember) ->
-                CompletableFuture.completedFuture(
-                        roles.leader().isPresent() && (!asMember || catalogReady.getAsBoolean()));
+            case Request.IsReady(boolean asMember) -> CompletableFuture.completedFuture(isReady(asMember));
         };
+    }
+
+    private boolean isReady(boolean asMember) {
+        Optional<String> misfit = roles.misfit();
+        if (misfit.isPresent()) {
+            throw new RefusedException(misfit.get());
+        }
+        return roles.leader().isPresent() && (!asMember || catalogReady.getAsBoolean());
     }
 
     private <T> CompletableFuture<T> atDesk(Function<Desk, CompletableFuture<T>> call) {

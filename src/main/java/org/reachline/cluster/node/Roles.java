@@ -50,6 +50,11 @@ final class Roles {
         return worker.leader();
     }
 
+    /** Returns why the leader will never take this node's worker, if it has said so. */
+    Optional<String> misfit() {
+        return worker.misfit();
+    }
+
     void receive(Packet packet, Sender sender) {
         switch (packet) {
             case Packet.Standby(String name) -> standbys.note(name, sender);
@@ -59,6 +64,7 @@ final class Roles {
                 asLeader(() -> term.ifPresent(held -> held.leader().receive(reports, sender)));
             case Packet.Referral referral -> worker.receive(referral);
             case Packet.NameTaken refusal -> worker.receive(refusal);
+            case Packet.OtherRelease refusal -> worker.receive(refusal);
             case Packet.Offer offer -> worker.receive(offer);
             case Packet.Orders orders -> worker.receive(orders);
         }
@@ -101,7 +107,7 @@ final class Roles {
         LOG.info("Leading in term {}", lead.term());
         standbys.tellAll(new Packet.Referral(self));
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        return new Term(lead, new Leader(self, lead, catalog::members, environment, limits, meters), meters);
+        return new Term(lead, new Leader(self, worker.release(), lead, catalog::members, environment, limits, meters), meters);
     }
 
     private void refer(Packet.Seek seek, Sender sender) {

@@ -42,7 +42,7 @@ final class Launch {
     /** The catalog's members go first, since no node is ready without them. */
     void run(List<Peer> nodes) throws IOException {
         List<Peer> unready = new ArrayList<>(nodes);
-        unready.sort(Comparator.comparing(node -> !cluster.catalog().contains(node)));
+        unready.sort(Comparator.comparing(node -> !cluster.lists(node)));
         int atOnce = cluster.catalog().size() + Runtime.getRuntime().availableProcessors();
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             Stopwatch sinceProgress = Stopwatch.createStarted();
@@ -50,7 +50,7 @@ final class Launch {
                 Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();
                 for (Peer node : unready.subList(0, Math.min(atOnce, unready.size()))) {
                     keepRunning(node);
-                    answers.put(node, Readiness.of(node, cluster.catalog().contains(node), transport));
+                    answers.put(node, Readiness.of(node, cluster.lists(node), transport));
                 }
                 if (unready.removeIf(
                         node -> answers.containsKey(node) && answers.get(node).join() && servesHttp(node))) {
@@ -77,7 +77,7 @@ final class Launch {
     }
 
     private boolean servesHttp(Peer node) {
-        return !cluster.catalog().contains(node) || PortProbe.isListening(node.host(), ClusterFile.apiPort(node));
+        return !cluster.lists(node) || PortProbe.isListening(node.host(), ClusterFile.apiPort(node));
     }
 
     private IOException failure(Peer node, String what) {

@@ -1,5 +1,11 @@
 package org.reachline.cluster.process;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Optional;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -17,13 +23,16 @@ import org.reachline.transport.Peer;
  *
  * @param threads of each node, or 0 for a share of the machine's
  * @param memoryBytes of each node, or 0 for a share of the machine's
- * @param retentionDays or 0 for the default
+ * @param retentionDays or 0 if none was chosen. That is not written, since the first release knows no such field
  */
 record Layout(
-        int version, String machine, int firstPort, int nodes, int threads, long memoryBytes, double retentionDays) {
+        int version, String machine, int firstPort, int nodes, int threads, long memoryBytes,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) double retentionDays) {
     static final String HOST = "127.0.0.1";
 
     private static final int VERSION = 1;
+    private static final double DEFAULT_DAYS = (double) LedgerLimits.DEFAULT.retention().toDays();
+    private static final Pattern NODE_NAME = Pattern.compile("node-([1-9][0-9]{0,3})");
     private static final int PORTS_PER_NODE = 2;
     private static final int HIGHEST_PORT = 65_535;
     private static final int MOST_NODES = 2_000;
@@ -35,7 +44,6 @@ record Layout(
     private static final int PORT_SEARCHES = 100;
 
     Layout {
-        retentionDays = retentionDays == 0 ? LedgerLimits.DEFAULT.retention().toDays() : retentionDays;
         checkArgument(version == VERSION, "this cluster was made by another release");
         checkArgument(nodes >= 1 && nodes <= MOST_NODES, "a cluster has 1 to %s nodes", MOST_NODES);
         checkArgument(
@@ -61,6 +69,24 @@ record Layout(
                 + (port == 0 ? "" : " from " + port + " on"));
     }
 
+    /** Returns the smallest layout that has these nodes, if they are those of a local cluster. */
+    static Optional<Layout> around(List<Peer> members) {
+        Set<Integer> firstPorts = new HashSet<>();
+        int nodes = 0;
+        for (Peer member : members) {
+            Matcher name = NODE_NAME.matcher(member.name());
+            if (!name.matches() || !member.host().equals(HOST)) {
+                return Optional.empty();
+            }
+            int number = Integer.parseInt(name.group(1));
+            firstPorts.add(member.port() - PORTS_PER_NODE * (number - 1));
+            nodes = Math.max(nodes, number);
+        }
+        return firstPorts.size() == 1
+                ? Optional.of(new Layout(VERSION, Node.hostName(), firstPorts.iterator().next(), nodes, 0, 0, 0))
+                : Optional.empty();
+    }
+
     /** Returns this layout with at least this many nodes, and with the limits that are not 0. */
     Layout with(int leastNodes, int newThreads, long newMemoryBytes, double newRetentionDays) {
         return new Layout(
@@ -73,15 +99,19 @@ record Layout(
                 newRetentionDays == 0 ? retentionDays : newRetentionDays);
     }
 
+    double keptDays() {
+        return retentionDays == 0 ? DEFAULT_DAYS : retentionDays;
+    }
+
     List<Peer> peers() {
         return IntStream.range(0, nodes)
                 .mapToObj(index -> new Peer("node-" + (index + 1), HOST, firstPort + PORTS_PER_NODE * index, machine))
                 .toList();
     }
 
-    /** Returns the first members of the catalog: five, or three in a cluster of under eight. */
-    List<Peer> firstMembers() {
-        return peers().subList(0, nodes >= 8 ? 5 : Math.min(3, nodes));
+    /** Returns how many members the catalog is to have: five, or three in a cluster of under eight. */
+    int members() {
+        return nodes >= 8 ? 5 : Math.min(3, nodes);
     }
 
     private static boolean free(int port) {

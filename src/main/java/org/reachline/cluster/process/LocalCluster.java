@@ -1,5 +1,9 @@
 package org.reachline.cluster.process;
 
+import org.reachline.transport.NettyTransport;
+import java.util.Optional;
+import org.reachline.catalog.CatalogAdmin;
+import java.nio.file.StandardCopyOption;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -36,21 +40,19 @@ public final class LocalCluster {
     }
 
     /**
-     * Forms the cluster if it is new, adds nodes up to this number, starts all that are down, and returns when all are
+     * Forms the cluster if it is new, adds nodes up to this number and members to match, starts all that are down, and returns when all are
      * ready. A 0 means as before, or in a new cluster: three nodes, free ports, a share of the machine, or the default retention.
      */
-    public void up(int nodes, int port, int threads, long memoryBytes, double retentionDays) throws IOException {
+    public void up(int nodes, int port, int threads, long memoryBytes, double retentionDays) throws IOException, InterruptedException {
         Files.createDirectories(data);
         try (FileChannel lock =
                         FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
             Processes processes = processes();
-            Layout before = Files.exists(layoutFile())
-                    ? layout()
-                    : form(Layout.create(nodes == 0 ? DEFAULT_NODES : nodes, port), processes);
+            Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
             Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
-                    layout.retentionDays() == before.retentionDays()
+                    layout.keptDays() == before.keptDays()
                             || before.peers().stream()
                                     .allMatch(node -> processes.find(node).isEmpty()),
                     "running nodes keep their retention; stop them with 'cluster down' before you change it");
@@ -61,6 +63,7 @@ public final class LocalCluster {
                     layout.firstPort());
             DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
             new Launch(processes, ClusterFile.read(processes.clusterFile()), layout).run(layout.peers());
+            growCatalog(layout, processes);
         }
     }
 
@@ -71,13 +74,13 @@ public final class LocalCluster {
     public List<NodeProcess> ps() throws IOException {
         List<Peer> nodes = layout().peers();
         Processes processes = processes();
-        List<Peer> catalog = ClusterFile.read(processes.clusterFile()).catalog();
+        ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         return nodes.stream()
                 .map(node -> new NodeProcess(
                         node.name(),
                         processes.find(node).map(ProcessHandle::pid).orElse(null),
                         processes.data(node).toString(),
-                        catalog.contains(node)))
+                        cluster.lists(node)))
                 .toList();
     }
 
@@ -99,14 +102,80 @@ public final class LocalCluster {
         }
     }
 
-    private static Layout form(Layout layout, Processes processes) throws IOException {
-        checkArgument(!Files.exists(processes.clusterFile()), "%s belongs to another cluster", processes.clusterFile());
-        ClusterFile cluster = ClusterFile.create(layout.firstMembers());
-        for (Peer member : cluster.catalog()) {
-            Node.formCatalog(cluster, processes.data(member));
+    /** A connection file without a layout is that of a backup. Its members get their copies from the restored one. */
+    private Layout prepare(int nodes, int port, Processes processes) throws IOException {
+        if (Files.exists(layoutFile())) {
+            return layout();
         }
-        cluster.write(processes.clusterFile());
-        return layout;
+        if (Files.exists(draftFile()) || !Files.exists(processes.clusterFile())) {
+            form(nodes, port, processes);
+            return layout();
+        }
+        List<Peer> members = ClusterFile.read(processes.clusterFile()).catalog();
+        Optional<Layout> restored = Layout.around(members);
+        checkArgument(
+                restored.isPresent() && holdsCatalog(members, processes),
+                "%s belongs to another cluster, or none of its members has a catalog here",
+                processes.clusterFile());
+        return restored.get();
+    }
+
+    private static boolean holdsCatalog(List<Peer> nodes, Processes processes) throws IOException {
+        for (Peer node : nodes) {
+            if (Node.holdsCatalog(processes.data(node))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * The layout is written under another name first, and gets its own once all else is there. No node has run until then,
+     * so a call that broke off is simply carried on.
+     */
+    private void form(int nodes, int port, Processes processes) throws IOException {
+        Path draft = draftFile();
+        if (!Files.exists(draft)) {
+            Layout layout = Layout.create(nodes, port);
+            checkArgument(
+                    !holdsCatalog(layout.peers(), processes),
+                    "%s already holds a catalog; put its connection file back as %s",
+                    data,
+                    processes.clusterFile());
+            DurableFiles.write(draft, JSON.writeValueAsBytes(layout));
+        }
+        if (!Files.exists(processes.clusterFile())) {
+            Layout layout = JSON.readValue(draft.toFile(), Layout.class);
+            ClusterFile.create(layout.peers().subList(0, layout.members())).write(processes.clusterFile());
+        }
+        ClusterFile cluster = ClusterFile.read(processes.clusterFile());
+        for (Peer member : cluster.catalog()) {
+            if (!Node.holdsCatalog(processes.data(member))) {
+                Node.formCatalog(cluster, processes.data(member));
+            }
+        }
+        Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(data);
+    }
+
+    /** Makes further nodes members, until the catalog has as many as that of a new cluster of this size. */
+    private static void growCatalog(Layout layout, Processes processes) throws IOException, InterruptedException {
+        ClusterFile cluster = ClusterFile.read(processes.clusterFile());
+        if (cluster.catalog().size() >= layout.members()) {
+            return;
+        }
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            CatalogAdmin admin = new CatalogAdmin(transport, cluster.catalog());
+            List<Peer> members = admin.members();
+            for (Peer node : layout.peers()) {
+                if (members.size() < layout.members()) {
+                    members = admin.add(node);
+                }
+            }
+            ClusterFile grown = cluster.withCatalog(members);
+            grown.write(processes.clusterFile());
+            new Launch(processes, grown, layout).run(layout.peers());
+        }
     }
 
     private Processes processes() throws IOException {
@@ -116,6 +185,10 @@ public final class LocalCluster {
     private Layout layout() throws IOException {
         checkArgument(Files.exists(layoutFile()), "%s holds no cluster; start one with 'cluster up'", data);
         return JSON.readValue(layoutFile().toFile(), Layout.class);
+    }
+
+    private Path draftFile() {
+        return data.resolve("nodes.json.forming");
     }
 
     private Path layoutFile() {

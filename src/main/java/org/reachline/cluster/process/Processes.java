@@ -67,7 +67,9 @@ final class Processes {
         words.addAll(List.of("--host", node.host(), "--port", String.valueOf(node.port())));
         words.addAll(
                 List.of("--threads", String.valueOf(share.threads()), "--memory", String.valueOf(share.memoryBytes())));
-        words.addAll(List.of("--retention-days", String.valueOf(layout.retentionDays())));
+        if (layout.retentionDays() != 0) {
+            words.addAll(List.of("--retention-days", String.valueOf(layout.retentionDays())));
+        }
         Files.createDirectories(log(node).getParent());
         Files.createDirectories(idFile(node).getParent());
         ProcessBuilder builder = new ProcessBuilder(words)

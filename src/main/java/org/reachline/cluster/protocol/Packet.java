@@ -10,7 +10,7 @@ public sealed interface Packet {
     record Standby(String worker) implements Packet {}
 
     /** A worker asks for a session in place of this one. */
-    record Seek(Peer worker, long session) implements Packet {
+    record Seek(Peer worker, String release, long session) implements Packet {
         /** Tells whether this process has never had a session. */
         public boolean fromNewProcess() {
             return session < 0;
@@ -25,6 +25,9 @@ public sealed interface Packet {
 
     /** The leader offers none, since a node at another address is in session under the same name. */
     record NameTaken(Peer holder) implements Packet {}
+
+    /** The leader offers none, since it runs another build, whose tasks and answers may mean something else. */
+    record OtherRelease(String leadersRelease) implements Packet {}
 
     /** From a worker to the leader. With no reports it is a heartbeat. */
     record Reports(Frame<Report> frame, Vitals vitals) implements Packet {}

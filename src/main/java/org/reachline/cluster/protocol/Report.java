@@ -18,8 +18,8 @@ public sealed interface Report extends Message {
     /** What an attempt's coordinator says. */
     sealed interface OfAttempt extends Report {}
 
-    /** Who the worker is, and what it offers. */
-    record Hello(Peer peer, int threads, long memoryBytes, String release) implements Report {}
+    /** Who the worker is, and what it offers. The retention is 0 if it was given none. */
+    record Hello(Peer peer, int threads, long memoryBytes, String release, long retentionMillis) implements Report {}
 
     /** It was given this job in an earlier session. */
     record Driving(String job) implements Report {}

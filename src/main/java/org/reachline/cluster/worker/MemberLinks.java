@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.protocol.Report;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class MemberLinks {
     private static final long FIRST_PAUSE_MILLIS = 300;
     private static final long LONGEST_PAUSE_MILLIS = 1_500;
 
-    private final Peer self;
+    private final Report.Hello self;
     private final Environment environment;
     private final List<Peer> firstMembers;
     private List<Peer> members;
@@ -33,7 +34,7 @@ final class MemberLinks {
     private long followAtMillis = Long.MIN_VALUE;
 
     /** The first turn differs between nodes, so that they do not all ask the same member. */
-    MemberLinks(Peer self, List<Peer> members, int firstTurn, Environment environment) {
+    MemberLinks(Report.Hello self, List<Peer> members, int firstTurn, Environment environment) {
         this.self = self;
         this.environment = environment;
         this.firstMembers = List.copyOf(members);
@@ -69,13 +70,13 @@ final class MemberLinks {
             seeks++;
         } else if (hearsLeader && nowMillis >= greetAtMillis) {
             greetAtMillis = nowMillis + STANDBY_MILLIS / members.size();
-            environment.send(nextMember(), new Packet.Standby(self.name()));
+            environment.send(nextMember(), new Packet.Standby(self.peer().name()));
         }
     }
 
     private void seek(Peer member, long session, Heartbeats pace) {
         seekAtMillis = environment.nowMillis() + pauseMillis(pace);
-        environment.send(member, new Packet.Seek(self, session));
+        environment.send(member, new Packet.Seek(self.peer(), self.release(), session));
     }
 
     /** Grows with each round of the members. */

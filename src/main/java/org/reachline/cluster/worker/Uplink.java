@@ -26,18 +26,21 @@ final class Uplink {
     private static final long COMPLAINT_MILLIS = 30_000;
 
     private final Environment environment;
+    private final String release;
     private final MemberLinks members;
     private Channel<Report> channel;
     private Heartbeats pace = Heartbeats.BRISK;
     private @Nullable Peer leader;
+    private @Nullable String misfit;
     private long heardMillis;
     private long complainAtMillis = Long.MIN_VALUE;
 
     /**
      * The nonce is negative and differs at each start, so that no offer to an earlier process is taken for one to this.
      */
-    Uplink(Peer self, List<Peer> members, long nonce, Environment environment) {
+    Uplink(Report.Hello self, List<Peer> members, long nonce, Environment environment) {
         this.environment = environment;
+        this.release = self.release();
         this.members = new MemberLinks(self, members, Long.hashCode(nonce), environment);
         this.channel = new Channel<>(nonce);
     }
@@ -56,15 +59,20 @@ final class Uplink {
     }
 
     void receive(Packet.NameTaken refusal) {
-        if (environment.nowMillis() >= complainAtMillis) {
-            complainAtMillis = environment.nowMillis() + COMPLAINT_MILLIS;
-            Peer holder = refusal.holder();
-            LOG.error(
-                    "Refused: the name {} is taken by the node at {}:{}. Give this node another --name, or it waits until that one has stopped",
-                    holder.name(),
-                    holder.host(),
-                    holder.port());
-        }
+        Peer holder = refusal.holder();
+        complain("the name %s is taken by the node at %s:%d. Give this node another --name, or it waits until that one has stopped"
+                .formatted(holder.name(), holder.host(), holder.port()));
+    }
+
+    void receive(Packet.OtherRelease refusal) {
+        misfit = "this node runs %s, and the leader %s. Stop all nodes, and start them on one release"
+                .formatted(release, refusal.leadersRelease());
+        complain(misfit);
+    }
+
+    /** Returns why the leader will never take this process, if one has said so since its last session. */
+    Optional<String> misfit() {
+        return Optional.ofNullable(misfit);
     }
 
     /**
@@ -78,6 +86,7 @@ final class Uplink {
         LOG.info("Following the leader {}", offer.leader().name());
         channel = new Channel<>(offer.session());
         leader = offer.leader();
+        misfit = null;
         heardMillis = environment.nowMillis();
         members.found();
         return true;
@@ -104,5 +113,12 @@ final class Uplink {
                 (coordinating ? Heartbeats.BRISK : pace).workerMillis(),
                 frame -> environment.send(to, new Packet.Reports(frame, vitals.get()))));
         members.flush(channel.session(), heard.isPresent(), pace);
+    }
+
+    private void complain(String refusal) {
+        if (environment.nowMillis() >= complainAtMillis) {
+            complainAtMillis = environment.nowMillis() + COMPLAINT_MILLIS;
+            LOG.error("Refused: {}", refusal);
+        }
     }
 }

@@ -39,12 +39,21 @@ public final class Worker {
         this.hello = hello;
         this.engine = engine;
         this.environment = environment;
-        this.uplink = new Uplink(hello.peer(), catalogMembers, seed | Long.MIN_VALUE, environment);
+        this.uplink = new Uplink(hello, catalogMembers, seed | Long.MIN_VALUE, environment);
     }
 
     /** Returns the leader that this worker hears, if any. */
     public Optional<Peer> leader() {
         return uplink.leader();
+    }
+
+    public String release() {
+        return hello.release();
+    }
+
+    /** Returns why the leader will never take this process, if it has said so. */
+    public Optional<String> misfit() {
+        return uplink.misfit();
     }
 
     /** Whether the node neither drives, coordinates nor explores anything. Any thread may ask. */
@@ -57,6 +66,10 @@ public final class Worker {
     }
 
     public void receive(Packet.NameTaken refusal) {
+        uplink.receive(refusal);
+    }
+
+    public void receive(Packet.OtherRelease refusal) {
         uplink.receive(refusal);
     }
 

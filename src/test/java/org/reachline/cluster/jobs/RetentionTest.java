@@ -54,7 +54,7 @@ class RetentionTest {
         for (int step = 0; step < 2 * RETENTION.toSeconds(); step++) {
             ledger.wallMillis += wallStepMillis;
             ledger.monotonicMillis += monotonicStepMillis;
-            ledger.jobs.forgetOldJobs();
+            ledger.jobs.forgetOldJobs(RETENTION);
         }
         assertStaysForItsRetention(job);
     }

@@ -75,7 +75,7 @@ final class TestLedger implements Environment, AutoCloseable {
         for (long step = 0; step < time.dividedBy(STEP); step++) {
             monotonicMillis += STEP.toMillis();
             wallMillis += STEP.toMillis();
-            jobs.forgetOldJobs();
+            jobs.forgetOldJobs(limits.retention());
         }
         lead.confirm().join();
     }

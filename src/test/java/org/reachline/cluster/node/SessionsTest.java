@@ -162,6 +162,23 @@ class SessionsTest {
         assertThatThrownBy(() -> desk.submit(spreadOver(6))).isInstanceOf(ConflictException.class);
     }
 
+    @Test
+    void aNodeOfAnotherBuildIsRefusedAndToldWhy() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode node = cluster.nodes.getLast();
+        node.release = "other";
+        node.restart();
+
+        cluster.time.pass(10_000);
+        assertThat(inSession(cluster)).hasSize(4).doesNotContain(node.peer);
+        assertThat(node.life().roles.misfit()).get().asString().contains("runs other, and the leader simulated");
+
+        node.release = "simulated";
+        node.restart();
+        cluster.time.pass(2_000);
+        assertThat(inSession(cluster)).contains(node.peer);
+    }
+
     private static JobSpec spreadOver(int nodes) {
         CheckOptions options = new CheckOptions(false, CheckOptions.Method.AUTO, nodes, 1_000, false, 5_000);
         return JobSpec.of(new Submission("key", "ann", "model", Models.sources(Models.PUSHER), options));

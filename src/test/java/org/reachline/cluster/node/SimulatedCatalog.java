@@ -20,7 +20,7 @@ import org.reachline.transport.Peer;
 final class SimulatedCatalog {
     final TreeMap<String, byte[]> durable = new TreeMap<>();
     private final SimulatedTime time;
-    private final List<Peer> members;
+    List<Peer> members;
     private final FenceWatch fence;
     private Term current;
 

@@ -29,6 +29,10 @@ final class SimulatedNode {
     /** The models that do not fit in its heap. */
     final Set<String> tooLarge = new HashSet<>();
 
+    /** What its next process is started with. */
+    String release = "simulated";
+
+    long retentionMillis;
     int drives;
 
     /** How many more orders to drive a job, and to start an attempt, throw. */
@@ -95,7 +99,7 @@ final class SimulatedNode {
 
         private Life() {
             Worker worker = new Worker(
-                    new Report.Hello(peer, threads, memoryBytes(), "simulated"),
+                    new Report.Hello(peer, threads, memoryBytes(), release, retentionMillis),
                     simulation.members,
                     simulation.time.random.nextLong(),
                     new SimulatedEngine(simulation, this),

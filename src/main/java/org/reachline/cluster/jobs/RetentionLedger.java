@@ -1,0 +1,116 @@
+package org.reachline.cluster.jobs;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.Catalog;
+import org.reachline.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * For how long the catalog keeps the jobs that have ended. One thread uses it.
+ *
+ * <p>Each member stands for a retention, and the longest counts. A new member stands for at least the catalog's, and a
+ * member changes its stand only by starting with another value. So neither a change of leader, nor one of members, nor an
+ * option that was left out, shortens the retention.
+ */
+public final class RetentionLedger {
+    /** What a node tells if it was started without a retention. */
+    public static final long NOT_GIVEN = 0;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RetentionLedger.class);
+    private static final String KEY = "clock/retention";
+
+    /** What a member was last started with, and what it stands for. */
+    record Stand(long givenMillis, long keptMillis) {}
+
+    record Stored(long keptMillis, Map<String, Stand> members) {}
+
+    private final Catalog.Lead lead;
+    private final String self;
+    private final long defaultMillis;
+    private final Map<String, Long> givenMillis = new HashMap<>();
+    private @Nullable Stored stored;
+
+    public RetentionLedger(Catalog.Lead lead, Peer self, Duration byDefault) {
+        this.lead = lead;
+        this.self = self.name();
+        defaultMillis = byDefault.toMillis();
+        stored = lead.get(KEY).map(value -> Records.read(value, Stored.class)).orElse(null);
+    }
+
+    /** Takes note of what a node was started with, be it a member or not. */
+    public void hear(Peer node, long retentionMillis) {
+        givenMillis.put(node.name(), retentionMillis);
+    }
+
+    /** Returns the retention, unless it may depend on a member that has not been heard. */
+    public Optional<Duration> review(List<Peer> members) {
+        List<String> names = members.stream().map(Peer::name).toList();
+        if (names.isEmpty() || !givenMillis.keySet().containsAll(stored == null ? names : List.of(self))) {
+            return Optional.empty();
+        }
+        Stored next = revise(stored == null ? first(names) : stored, names);
+        if (!next.equals(stored)) {
+            report(next);
+            stored = next;
+            var _ = lead.write(Map.of(KEY, Records.write(next)), Set.of());
+        }
+        return Optional.of(Duration.ofMillis(next.keptMillis()));
+    }
+
+    private Stored first(List<String> names) {
+        long longest = names.stream()
+                .mapToLong(name -> givenMillis.getOrDefault(name, NOT_GIVEN))
+                .map(given -> given == NOT_GIVEN ? defaultMillis : given)
+                .max()
+                .orElseThrow();
+        return new Stored(longest, Map.of());
+    }
+
+    private Stored revise(Stored before, List<String> names) {
+        Map<String, Stand> stands = new HashMap<>();
+        long longest = 0;
+        for (String name : names) {
+            Optional<Stand> stand = standOf(name, before);
+            stand.ifPresent(known -> stands.put(name, known));
+            longest = Math.max(longest, stand.map(Stand::keptMillis).orElse(before.keptMillis()));
+        }
+        return new Stored(longest, stands);
+    }
+
+    private Optional<Stand> standOf(String member, Stored before) {
+        Stand last = before.members().get(member);
+        Long given = givenMillis.get(member);
+        if (given == null || (last != null && last.givenMillis() == given)) {
+            return Optional.ofNullable(last);
+        }
+        if (last == null) {
+            return Optional.of(new Stand(given, Math.max(given, before.keptMillis())));
+        }
+        return Optional.of(new Stand(given, given == NOT_GIVEN ? last.keptMillis() : given));
+    }
+
+    private static void report(Stored next) {
+        List<String> overruled = next.members().entrySet().stream()
+                .filter(member -> member.getValue().givenMillis() != NOT_GIVEN
+                        && member.getValue().givenMillis() < next.keptMillis())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        double days = (double) next.keptMillis() / Duration.ofDays(1).toMillis();
+        if (overruled.isEmpty()) {
+            LOG.info("Ended jobs are kept for {} days", days);
+        } else {
+            LOG.warn(
+                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. To shorten that, restart every member with a new value",
+                    days,
+                    overruled);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.store.Folders;
+import org.reachline.transport.Peer;
+
+/** The operator's commands, on node processes that {@code cluster up} has started. */
+@Timeout(900)
+class LocalClusterTest {
+    private static final Path PUSHER = Path.of("examples/pusher.tnces").toAbsolutePath();
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() throws Exception {
+        reachline("cluster", "down", "--data", "cluster").expect(0);
+    }
+
+    @Test
+    void aClusterThatHasGrownBearsTheLossOfItsFirstNodesDisk() throws Exception {
+        up(1).expect(0);
+        String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
+        up(3).expect(0);
+        assertThat(members()).hasSize(3);
+
+        stop();
+        Folders.deleteIfExists(folder.resolve("cluster/node-1"));
+        up(3).expect(0);
+
+        assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    @Test
+    void aFirstStartThatBrokeOffIsCarriedOn() throws Exception {
+        Path obstacle = Files.createDirectories(folder.resolve("cluster")).resolve("node-2");
+        Files.createSymbolicLink(obstacle, Path.of("nowhere"));
+        assertThat(up(2).exitCode()).isNotZero();
+        assertThat(folder.resolve("cluster/node-1/catalog")).exists();
+        Files.delete(obstacle);
+
+        up(2).expect(0);
+
+        onCluster("check", PUSHER).expect(1);
+    }
+
+    @Test
+    void theLayoutHasOnlyTheFieldsOfTheFirstReleaseUnlessARetentionWasChosen() throws Exception {
+        up(1).expect(0);
+
+        assertThat(new ObjectMapper()
+                        .readTree(folder.resolve("cluster/nodes.json").toFile())
+                        .fieldNames())
+                .toIterable()
+                .containsExactlyInAnyOrder("version", "machine", "firstPort", "nodes", "threads", "memoryBytes");
+    }
+
+    @Test
+    void theFolderOfARunningNodeIsNotFormed() throws Exception {
+        up(4).expect(0);
+
+        Run form = onCluster("cluster", "form", "--data", "cluster/node-4");
+
+        assertThat(form.expect(2).err()).contains("stop that node first");
+        assertThat(folder.resolve("cluster/node-4/catalog/1")).doesNotExist();
+    }
+
+    @Test
+    void aWorkerWhoseNextPortIsTakenSurvivesItsPromotion() throws Exception {
+        up(4).expect(0);
+        Peer first = members().getFirst();
+        Path log = folder.resolve("cluster/logs/node-4.log");
+        try (var _ = new ServerSocket(ClusterFile.apiPort(first) + 6, 1, InetAddress.getByName(first.host()))) {
+            onCluster("catalog", "add", "node-4").expect(0);
+            while (!Files.readString(log).contains("cannot serve HTTP")) {
+                Thread.sleep(100);
+            }
+        }
+        up(4).expect(0);
+
+        assertThat(log).content().containsOnlyOnce("listens on");
+    }
+
+    @Test
+    void aClusterWhoseFolderIsLostStartsFromTheConnectionFileAndOneCatalog() throws Exception {
+        up(2).expect(0);
+        String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
+        stop();
+        Path lost = Files.move(folder.resolve("cluster"), folder.resolve("lost"));
+        Files.createDirectories(folder.resolve("cluster/node-2"));
+        Files.move(lost.resolve("cluster.json"), folder.resolve("cluster/cluster.json"));
+        assertThat(up(2).expect(2).err()).contains("none of its members has a catalog");
+        Files.move(lost.resolve("node-2/catalog"), folder.resolve("cluster/node-2/catalog"));
+
+        up(2).expect(0);
+
+        assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    @Test
+    void aMemberIsKnownByItsNameWhateverItsMachineIsCalled() throws Exception {
+        up(1).expect(0);
+        Path file = folder.resolve("cluster/cluster.json");
+        Peer member = members().getFirst();
+        ClusterFile.read(file)
+                .withCatalog(List.of(new Peer(member.name(), member.host(), member.port(), member.host())))
+                .write(file);
+
+        Run listing = reachline("cluster", "ps", "--json", "--data", "cluster");
+
+        assertThat(new ObjectMapper().readTree(listing.out()).at("/0/catalog").asBoolean())
+                .isTrue();
+    }
+
+    private List<Peer> members() throws Exception {
+        return ClusterFile.read(folder.resolve("cluster/cluster.json")).catalog();
+    }
+
+    private Run up(int nodes) throws Exception {
+        return reachline("cluster", "up", "--nodes", nodes, "--threads", 1, "--memory", "200m", "--data", "cluster");
+    }
+
+    private Run onCluster(Object... arguments) throws Exception {
+        return reachline(Stream.concat(Stream.of(arguments), Stream.of("--cluster", "cluster/cluster.json"))
+                .toArray());
+    }
+
+    private Run reachline(Object... arguments) throws Exception {
+        return Run.launch(
+                folder,
+                Stream.concat(Stream.of(Main.launcher()), Stream.of(arguments)).toArray());
+    }
+}

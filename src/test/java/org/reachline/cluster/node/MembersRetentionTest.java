@@ -1,0 +1,81 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.jobs.RetentionLedger;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Peer;
+
+/** Which member's retention counts, in a simulated cluster whose job is to be kept for ten minutes. */
+class MembersRetentionTest {
+    private static final long LONG_MILLIS = 600_000;
+    private static final long SHORT_MILLIS = 20_000;
+
+    private final Simulation cluster =
+            new Simulation(1, 6, 1, LedgerLimits.DEFAULT.withRetention(Duration.ofMillis(SHORT_MILLIS)));
+
+    @BeforeEach
+    void endAJob() {
+        restart(cluster.members, LONG_MILLIS);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 10)));
+        cluster.finish(60_000);
+    }
+
+    @Test
+    void oneMemberWithALowerValueShortensNothingByLeading() {
+        restart(List.of(cluster.members.getLast()), SHORT_MILLIS);
+        cluster.catalog.elect(cluster.members.getLast());
+        assertKeptForLong();
+    }
+
+    @Test
+    void workersThatReplaceEveryMemberShortenNothingEvenAfterARestart() {
+        List<Peer> workers =
+                cluster.nodes.subList(3, 6).stream().map(node -> node.peer).toList();
+        restart(workers, SHORT_MILLIS);
+        cluster.catalog.members = workers;
+        cluster.time.pass(2_000);
+        restart(workers, SHORT_MILLIS);
+        assertKeptForLong();
+    }
+
+    @Test
+    void leavingTheOptionOutShortensNothing() {
+        restart(cluster.members, RetentionLedger.NOT_GIVEN);
+        assertKeptForLong();
+    }
+
+    @Test
+    void aLowerValueCountsOnceEveryMemberHasStartedWithIt() {
+        for (Peer member : cluster.members) {
+            cluster.time.pass(2 * SHORT_MILLIS);
+            assertThat(holdsResult()).isTrue();
+            restart(List.of(member), SHORT_MILLIS);
+        }
+        assertThat(holdsResult()).isFalse();
+    }
+
+    private void assertKeptForLong() {
+        cluster.time.pass(LONG_MILLIS * 3 / 4);
+        assertThat(holdsResult()).isTrue();
+        cluster.time.pass(LONG_MILLIS / 2);
+        assertThat(holdsResult()).isFalse();
+    }
+
+    private void restart(List<Peer> nodes, long retentionMillis) {
+        for (Peer node : nodes) {
+            cluster.node(node).retentionMillis = retentionMillis;
+            cluster.node(node).restart();
+        }
+        cluster.time.pass(10_000);
+    }
+
+    private boolean holdsResult() {
+        return cluster.catalog.durable.keySet().stream().anyMatch(key -> key.startsWith("result/"));
+    }
+}

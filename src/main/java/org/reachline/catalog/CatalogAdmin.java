@@ -62,8 +62,7 @@ public final class CatalogAdmin {
     }
 
     /** Takes the first step of {@link #replace}, and returns the members with the successor among them. */
-    public List<Peer> beginToReplace(String formerName, Peer successor)
-            throws IOException, InterruptedException {
+    public List<Peer> beginToReplace(String formerName, Peer successor) throws IOException, InterruptedException {
         checkArgument(!formerName.equals(successor.name()), "a member cannot replace itself; restart it instead");
         Group before = awaitLeader(knownAnd(List.of(successor)), _ -> true).group();
         checkArgument(

@@ -1,12 +1,12 @@
 package org.reachline.catalog;
 
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;

@@ -14,4 +14,5 @@ import org.reachline.transport.Peer;
  * @param unheard the former members that did not answer, or had lost their copy
  * @param earlier whether an earlier call has done the work. Which copy that kept is then not known.
  */
-public record Recovery(Optional<Peer> source, Optional<Instant> lastChange, List<Peer> unheard, List<Peer> members, boolean earlier) {}
+public record Recovery(
+        Optional<Peer> source, Optional<Instant> lastChange, List<Peer> unheard, List<Peer> members, boolean earlier) {}

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.cli.option.LastAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.Identity;
+import org.reachline.cli.option.LastAddress;
 import org.reachline.cli.option.Limits;
 import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;

@@ -1,6 +1,7 @@
 package org.reachline.symbolic;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.reachline.symbolic.marking.Words;

@@ -1,16 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.Request;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import com.google.common.reflect.Reflection;
-import org.reachline.catalog.protocol.Group;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,14 +7,25 @@ import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
 
 /** Changes of members that meet writes, an old connection file, or what an interrupted command has left. */
 class RepeatedChangeTest {
@@ -62,7 +62,8 @@ class RepeatedChangeTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             Peer relabelled = new Peer("b", peer("b").host(), peer("b").port(), "another label");
-            assertThatThrownBy(() -> group.admin().replace("a", relabelled)).hasMessageContaining("b is a member already");
+            assertThatThrownBy(() -> group.admin().replace("a", relabelled))
+                    .hasMessageContaining("b is a member already");
             assertThatThrownBy(() -> admin(group, List.of(peer("c"))).replace("a", peer("b")))
                     .hasMessageContaining("b is a member already");
             assertThat(group.admin().members()).hasSize(3);
@@ -114,7 +115,8 @@ class RepeatedChangeTest {
             group.put("job", "kept");
             group.start("spare");
             Catalog.Lead lead = group.leads().get(group.leader());
-            assertThat(Successions.note(lead, new Group(1, group.peers()), "b", "spare").join())
+            assertThat(Successions.note(lead, new Group(1, group.peers()), "b", "spare")
+                            .join())
                     .isTrue();
 
             group.admin().replace("a", peer("spare"));
@@ -132,7 +134,9 @@ class RepeatedChangeTest {
             }
             Duration eachPart = Duration.ofSeconds(1);
             try (CatalogMember _ = CatalogMember.start(
-                    slowlyServing(group.network.join("spare"), eachPart), group.folder("spare"), TestGroup.listing(group.peers()))) {
+                    slowlyServing(group.network.join("spare"), eachPart),
+                    group.folder("spare"),
+                    TestGroup.listing(group.peers()))) {
                 var _ = new Request.Regroup(new Group(1, List.of(peer("a"), peer("spare"))))
                         .send(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(5));
                 await(() -> group.standing("a").filter(leader -> leader.joining() != null));
@@ -153,7 +157,8 @@ class RepeatedChangeTest {
             transport.serve((Topic) arguments[0], request -> {
                 boolean part = Cbor.read(request, Request.class) instanceof Request.Raft call
                         && call.kind() == Request.Raft.Kind.SNAPSHOT;
-                Executor later = CompletableFuture.delayedExecutor(part ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS);
+                Executor later =
+                        CompletableFuture.delayedExecutor(part ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS);
                 return CompletableFuture.completedFuture(request).thenComposeAsync(service, later);
             });
             return null;

@@ -1,17 +1,17 @@
 package org.reachline.cli;
 
-import org.reachline.cli.option.LastAddress;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cli.option.Identity;
+import org.reachline.cli.option.LastAddress;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.transport.Peer;
 import picocli.CommandLine;

@@ -1,9 +1,9 @@
 package org.reachline.cli.option;
 
-import java.util.Optional;
-import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,12 +14,14 @@ public final class Retention {
     @Option(
             names = "--retention-days",
             paramLabel = "DAYS",
-            description = "For how many days of the cluster's running time ended jobs are kept. Default: as before, or 30.")
+            description =
+                    "For how many days of the cluster's running time ended jobs are kept. Default: as before, or 30.")
     private @Nullable Double days;
 
     public Optional<Duration> given() {
         return Optional.ofNullable(days)
-                .map(_ -> Duration.ofSeconds((long) Math.ceil(daysOr(0) * Duration.ofDays(1).toSeconds())));
+                .map(_ -> Duration.ofSeconds(
+                        (long) Math.ceil(daysOr(0) * Duration.ofDays(1).toSeconds())));
     }
 
     public double daysOr(double otherwise) {

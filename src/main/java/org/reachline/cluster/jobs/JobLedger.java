@@ -188,7 +188,9 @@ public final class JobLedger {
             uptime.store(ended.size() < entries.size(), retention);
         }
         Set<String> deletes = new HashSet<>();
-        for (int count = 0; count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst(), retention); count++) {
+        for (int count = 0;
+                count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst(), retention);
+                count++) {
             forget(ended.removeFirst(), deletes);
         }
         if (!deletes.isEmpty()) {

@@ -1,11 +1,10 @@
 package org.reachline.cluster.leader;
 
-import org.reachline.cluster.jobs.RetentionLedger;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,6 +14,7 @@ import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.NodeLedger;
+import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
@@ -95,7 +95,8 @@ public final class Leader {
         long nowMillis = lead.environment().nowMillis();
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
-            lead.jobs().forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
+            lead.jobs()
+                    .forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
             if (scheduler.settled()) {
                 lost.review();
             }

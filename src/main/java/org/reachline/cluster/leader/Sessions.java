@@ -1,6 +1,5 @@
 package org.reachline.cluster.leader;
 
-import org.reachline.cluster.jobs.RetentionLedger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Heartbeats;

@@ -1,8 +1,6 @@
 package org.reachline.cluster.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import org.reachline.cluster.jobs.RetentionLedger;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -16,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.reachline.catalog.CatalogMember;
@@ -23,6 +22,7 @@ import org.reachline.catalog.protocol.Listing;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.engine.CheckingEngine;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.worker.Worker;
@@ -61,7 +61,8 @@ public final class Node implements AutoCloseable {
         EventLoop loop = own(new EventLoop(transport));
         Duration retention = config.retention();
         long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
-        Report.Hello hello = new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version(), retentionMillis);
+        Report.Hello hello =
+                new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version(), retentionMillis);
         worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
         Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);

@@ -1,10 +1,10 @@
 package org.reachline.cluster.node;
 
-import org.reachline.check.Failures;
-import org.reachline.cluster.RefusedException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Failures;
+import org.reachline.cluster.RefusedException;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
@@ -20,7 +20,8 @@ public final class Readiness {
         return new RemoteJobService(transport, () -> Optional.of(node))
                 .ready(asMember)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof RefusedException refusal
-                        ? CompletableFuture.failedFuture(new IOException(node.name() + " is refused: " + refusal.getMessage()))
+                        ? CompletableFuture.failedFuture(
+                                new IOException(node.name() + " is refused: " + refusal.getMessage()))
                         : CompletableFuture.completedFuture(false));
     }
 }

@@ -1,15 +1,15 @@
 package org.reachline.cluster.node;
 
-import org.reachline.cluster.RefusedException;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.Desk;
 import org.reachline.cluster.protocol.JobSpec;

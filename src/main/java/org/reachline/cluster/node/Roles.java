@@ -107,7 +107,8 @@ final class Roles {
         LOG.info("Leading in term {}", lead.term());
         standbys.tellAll(new Packet.Referral(self));
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        return new Term(lead, new Leader(self, worker.release(), lead, catalog::members, environment, limits, meters), meters);
+        return new Term(
+                lead, new Leader(self, worker.release(), lead, catalog::members, environment, limits, meters), meters);
     }
 
     private void refer(Packet.Seek seek, Sender sender) {

@@ -1,18 +1,18 @@
 package org.reachline.cluster.process;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Optional;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.node.Node;
@@ -26,12 +26,18 @@ import org.reachline.transport.Peer;
  * @param retentionDays or 0 if none was chosen. That is not written, since the first release knows no such field
  */
 record Layout(
-        int version, String machine, int firstPort, int nodes, int threads, long memoryBytes,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) double retentionDays) {
+        int version,
+        String machine,
+        int firstPort,
+        int nodes,
+        int threads,
+        long memoryBytes,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) double retentionDays) {
     static final String HOST = "127.0.0.1";
 
     private static final int VERSION = 1;
-    private static final double DEFAULT_DAYS = (double) LedgerLimits.DEFAULT.retention().toDays();
+    private static final double DEFAULT_DAYS =
+            (double) LedgerLimits.DEFAULT.retention().toDays();
     private static final Pattern NODE_NAME = Pattern.compile("node-([1-9][0-9]{0,3})");
     private static final int PORTS_PER_NODE = 2;
     private static final int HIGHEST_PORT = 65_535;
@@ -83,7 +89,8 @@ record Layout(
             nodes = Math.max(nodes, number);
         }
         return firstPorts.size() == 1
-                ? Optional.of(new Layout(VERSION, Node.hostName(), firstPorts.iterator().next(), nodes, 0, 0, 0))
+                ? Optional.of(new Layout(
+                        VERSION, Node.hostName(), firstPorts.iterator().next(), nodes, 0, 0, 0))
                 : Optional.empty();
     }
 

@@ -1,9 +1,5 @@
 package org.reachline.cluster.process;
 
-import org.reachline.transport.NettyTransport;
-import java.util.Optional;
-import org.reachline.catalog.CatalogAdmin;
-import java.nio.file.StandardCopyOption;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -13,13 +9,17 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.reachline.catalog.CatalogAdmin;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.store.DurableFiles;
+import org.reachline.transport.NettyTransport;
 import org.reachline.transport.Peer;
 
 /** The node processes that share one folder of this machine. They listen on loopback. */
@@ -43,7 +43,8 @@ public final class LocalCluster {
      * Forms the cluster if it is new, adds nodes up to this number and members to match, starts all that are down, and returns when all are
      * ready. A 0 means as before, or in a new cluster: three nodes, free ports, a share of the machine, or the default retention.
      */
-    public void up(int nodes, int port, int threads, long memoryBytes, double retentionDays) throws IOException, InterruptedException {
+    public void up(int nodes, int port, int threads, long memoryBytes, double retentionDays)
+            throws IOException, InterruptedException {
         Files.createDirectories(data);
         try (FileChannel lock =
                         FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

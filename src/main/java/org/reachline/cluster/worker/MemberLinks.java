@@ -1,12 +1,12 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.protocol.Report;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
 import org.reachline.transport.Peer;
 
 /**

@@ -60,8 +60,9 @@ final class Uplink {
 
     void receive(Packet.NameTaken refusal) {
         Peer holder = refusal.holder();
-        complain("the name %s is taken by the node at %s:%d. Give this node another --name, or it waits until that one has stopped"
-                .formatted(holder.name(), holder.host(), holder.port()));
+        complain(
+                "the name %s is taken by the node at %s:%d. Give this node another --name, or it waits until that one has stopped"
+                        .formatted(holder.name(), holder.host(), holder.port()));
     }
 
     void receive(Packet.OtherRelease refusal) {

@@ -25,13 +25,26 @@ final class RaftSettings {
             // Its only list of files is the log's folder. Ratis would split that path at commas, and expand it.
             @Override
             public List<File> getFiles(String name, List<File> absent) {
-                return List.of(copy.log().toFile());
+                return List.of(logFolder(copy));
             }
         };
         settings.set(RaftConfigKeys.Rpc.TYPE_KEY, TransportRpcType.class.getName());
         setTimes(settings, tuning.electionTimeout().toMillis());
         setLog(settings, tuning.snapshotAfterBytes());
         return settings;
+    }
+
+    /** Ratis takes a listing that fails for an empty folder, and then formats the log. This listing cannot fail. */
+    private static File logFolder(Copy copy) {
+        return new File(copy.log().toString()) {
+            @Override
+            public File[] listFiles() {
+                return new File[] {
+                    new File(
+                            this, RaftTypes.groupId(copy.generation()).getUuid().toString())
+                };
+            }
+        };
     }
 
     private static void setTimes(RaftProperties settings, long electionMillis) {

@@ -98,6 +98,7 @@ final class SnapshotStorage implements StateMachineStorage {
             for (Path file : Folders.list(folder)) {
                 // Ratis adds a file with a digest to each, which nothing reads.
                 if (!file.toString().endsWith(".md5")) {
+                    Folders.makePrivate(file);
                     DurableFiles.sync(file);
                 }
             }

@@ -28,6 +28,7 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.disk.Watermark;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,6 +166,7 @@ final class TableMachine extends BaseStateMachine {
                 LogFiles.requireNoOverlap(files);
                 for (SegmentFile file : files) {
                     if (!syncedLogFiles.contains(file)) {
+                        Folders.makePrivate(file.path());
                         DurableFiles.sync(file.path());
                     }
                 }

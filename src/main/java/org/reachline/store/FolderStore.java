@@ -1,5 +1,6 @@
 package org.reachline.store;
 
+import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +9,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +25,14 @@ public final class FolderStore implements Store {
 
     static final String ENTRY_SUFFIX = ".entry";
 
+    private static final int LOCKS = 1 << 16;
+
     private final Path folder;
     private final SizeLimit limit;
     private final Function<byte[], String> fingerprint;
     private final AtomicBoolean warned = new AtomicBoolean();
+    private final Striped<ReadWriteLock> publishing = Striped.lazyWeakReadWriteLock(LOCKS);
+    private volatile boolean failing;
 
     /** The folder is made when the first value is stored. */
     public FolderStore(Path folder, long limitBytes) {
@@ -43,12 +50,16 @@ public final class FolderStore implements Store {
     public Optional<byte[]> get(byte[] key) {
         Path file = entry(key);
         Optional<byte[]> value = Optional.empty();
+        Lock unlessPublishing = publishing.get(file).readLock();
+        unlessPublishing.lock();
         try {
             value = EntryFormat.read(Files.readAllBytes(file), key);
             Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
             return value;
         } catch (IOException missingOrReadOnly) {
             return value;
+        } finally {
+            unlessPublishing.unlock();
         }
     }
 
@@ -62,15 +73,26 @@ public final class FolderStore implements Store {
         return write(staged(key, ticket), EntryFormat.write(key, value));
     }
 
-    /** Makes a staged value visible. Returns whether that worked. */
+    /** Makes a staged value visible, once its name is durable too. Returns whether that worked. */
     boolean publish(byte[] key, long ticket) {
+        Path file = entry(key);
+        Lock hidden = publishing.get(file).writeLock();
+        hidden.lock();
         try {
-            Files.move(staged(key, ticket), entry(key), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(staged(key, ticket), file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(folder);
             return true;
         } catch (IOException e) {
             warn(e);
             return false;
+        } finally {
+            hidden.unlock();
         }
+    }
+
+    /** Tells whether the last write failed, as on a full disk. */
+    boolean isFailing() {
+        return failing;
     }
 
     private boolean write(Path file, byte[] entry) {
@@ -79,6 +101,7 @@ public final class FolderStore implements Store {
                 return false;
             }
             DurableFiles.write(file, entry);
+            failing = false;
             return true;
         } catch (IOException e) {
             warn(e);
@@ -95,6 +118,7 @@ public final class FolderStore implements Store {
     }
 
     private void warn(IOException cause) {
+        failing = true;
         if (!warned.getAndSet(true)) {
             LoggerFactory.getLogger(FolderStore.class)
                     .warn("Cannot write to {}, so some work will not be reused: {}", folder, cause.toString());

@@ -38,14 +38,15 @@ final class Homes {
         failedAtNanos.put(peer.name(), System.nanoTime());
     }
 
-    Choice choose(byte[] key) {
+    /** Also passes over the given nodes. */
+    Choice choose(byte[] key, Set<Peer> passedOver) {
         long now = System.nanoTime();
         failedAtNanos.values().removeIf(failedAt -> now - failedAt > SUSPICION.toNanos());
         List<Peer> all = peers.get();
         boolean severalMachines = all.stream().map(Peer::machine).distinct().count() > 1;
         long fingerprint = Fingerprints.of(key).asLong();
         List<Peer> ranked = all.stream()
-                .filter(peer -> !failedAtNanos.containsKey(peer.name()))
+                .filter(peer -> !failedAtNanos.containsKey(peer.name()) && !passedOver.contains(peer))
                 .map(peer -> Map.entry(weight(peer, fingerprint), peer))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)

@@ -1,13 +1,20 @@
 package org.reachline.store;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,13 +25,14 @@ import org.reachline.store.StoreRequest.Reply;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
 import org.reachline.transport.Transport;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's view of the cluster's store, and its share in holding it.
  *
  * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown. A
  * node remembers what it has lately read or written. A slow or dead holder costs a short wait, and is then passed over
- * for a while.
+ * for a while. The next nodes in line take the place of one that cannot write, and readers follow them there.
  */
 public final class ReplicatedStore implements Store, AutoCloseable {
     /** When neither holder answers, this node is more likely the slow one, and a false miss may cost a large search. */
@@ -34,8 +42,11 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private static final Duration SECOND_READ_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** After this long, a write tries no further holders. */
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(10);
+
     private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
-    private static final int WRITE_ATTEMPTS = 2;
     private static final long RECENT_BYTES = 16 << 20;
     private static final int BYTES_PER_RECENT_ENTRY = 200;
     private static final int DISK_THREADS = 4;
@@ -44,6 +55,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private final Transport transport;
     private final FolderStore local;
     private final Homes homes;
+    private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
     private final Cache<ByteBuffer, byte[]> recent = CacheBuilder.newBuilder()
             .maximumWeight(RECENT_BYTES)
             .<ByteBuffer, byte[]>weigher((key, value) -> key.capacity() + value.length + BYTES_PER_RECENT_ENTRY)
@@ -82,18 +94,28 @@ public final class ReplicatedStore implements Store, AutoCloseable {
 
     @Override
     public void put(byte[] key, byte[] value) {
-        for (int attempt = 0; attempt < WRITE_ATTEMPTS && key.length + value.length <= MAX_ENTRY_BYTES; attempt++) {
-            Homes.Choice choice = homes.choose(key);
+        if (key.length + value.length > MAX_ENTRY_BYTES) {
+            return;
+        }
+        long ticket = ThreadLocalRandom.current().nextLong();
+        Set<Peer> failed = new HashSet<>();
+        Stopwatch time = Stopwatch.createStarted();
+        do {
+            Homes.Choice choice = homes.choose(key, failed);
             if (!choice.durable() || choice.holders().isEmpty()) {
+                break;
+            }
+            if (writeToAll(choice.holders(), new StoreRequest.Stage(key, value, ticket), failed)
+                    && writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket), failed)) {
+                recent.put(ByteBuffer.wrap(key), value);
                 return;
             }
-            long ticket = ThreadLocalRandom.current().nextLong();
-            if (writeToAll(choice.holders(), new StoreRequest.Stage(key, value, ticket))) {
-                if (writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket))) {
-                    recent.put(ByteBuffer.wrap(key), value);
-                }
-                return;
-            }
+        } while (time.elapsed().compareTo(WRITE_PATIENCE) < 0);
+        if (!failed.isEmpty() && warnings.tryAcquire()) {
+            LoggerFactory.getLogger(ReplicatedStore.class)
+                    .warn(
+                            "Too few nodes can write to the store, so some work will not be reused. These cannot: {}",
+                            failed.stream().map(Peer::name).sorted().toList());
         }
     }
 
@@ -103,11 +125,26 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         writers.close();
     }
 
+    /** Goes on to the next nodes in line only if no holder that was asked could have taken the value. */
     private Optional<byte[]> fetch(byte[] key) {
+        Set<Peer> failing = ConcurrentHashMap.newKeySet();
+        while (true) {
+            List<Peer> holders = homes.choose(key, failing).holders();
+            Optional<byte[]> value = fetch(key, holders, failing);
+            if (value.isPresent() || holders.isEmpty() || !failing.containsAll(holders)) {
+                return value;
+            }
+        }
+    }
+
+    private Optional<byte[]> fetch(byte[] key, List<Peer> holders, Set<Peer> failing) {
         CompletableFuture<Optional<byte[]>> value = new CompletableFuture<>();
-        CompletableFuture<?>[] replies = homes.choose(key).holders().stream()
+        CompletableFuture<?>[] replies = holders.stream()
                 .map(holder -> ask(holder, new StoreRequest.Get(key), READ_TIMEOUT)
                         .thenAccept(reply -> reply.ifPresent(answered -> {
+                            if (answered.failing()) {
+                                failing.add(holder);
+                            }
                             if (answered.value() != null) {
                                 value.complete(Optional.of(answered.value()));
                             } else {
@@ -120,11 +157,14 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         return value.join();
     }
 
-    private boolean writeToAll(List<Peer> holders, StoreRequest request) {
-        List<CompletableFuture<Optional<Reply>>> replies = holders.stream()
-                .map(holder -> ask(holder, request, WRITE_TIMEOUT))
+    /** Adds the holders that did not write to the failed ones. */
+    private boolean writeToAll(List<Peer> holders, StoreRequest request, Set<Peer> failed) {
+        List<Peer> refusing = Maps.toMap(holders, holder -> ask(holder, request, WRITE_TIMEOUT)).entrySet().stream()
+                .filter(reply -> reply.getValue().join().map(Reply::value).isEmpty())
+                .map(Map.Entry::getKey)
                 .toList();
-        return replies.stream().allMatch(reply -> reply.join().map(Reply::value).isPresent());
+        failed.addAll(refusing);
+        return refusing.isEmpty();
     }
 
     /** Completes with nothing if the holder does not answer. */
@@ -150,7 +190,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
 
     private Reply answer(StoreRequest request) {
         return switch (request) {
-            case StoreRequest.Get get -> new Reply(local.get(get.key()).orElse(null));
+            case StoreRequest.Get get -> new Reply(local.get(get.key()).orElse(null), local.isFailing());
             case StoreRequest.Stage stage -> Reply.written(local.stage(stage.key(), stage.value(), stage.ticket()));
             case StoreRequest.Publish publish -> Reply.written(local.publish(publish.key(), publish.ticket()));
         };

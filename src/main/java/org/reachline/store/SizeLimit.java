@@ -45,7 +45,7 @@ final class SizeLimit {
         if (blocks > limitBlocks / 2) {
             return false;
         }
-        Files.createDirectories(folder);
+        Folders.createPrivate(folder);
         Files.write(ledger, new byte[blocks], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         long headroom = limitBlocks / SWEEPS_PER_TURNOVER;
         if (Files.size(ledger) > headroom) {

@@ -13,10 +13,14 @@ sealed interface StoreRequest {
 
     record Publish(byte[] key, long ticket) implements StoreRequest {}
 
-    /** The value that was asked for, or an empty one for a write that worked. */
-    record Reply(byte @Nullable [] value) {
+    /**
+     * The value that was asked for, or an empty one for a write that worked.
+     *
+     * @param failing whether the holder's disk takes no writes, so that values go to other nodes in its place
+     */
+    record Reply(byte @Nullable [] value, boolean failing) {
         static Reply written(boolean worked) {
-            return new Reply(worked ? new byte[0] : null);
+            return new Reply(worked ? new byte[0] : null, !worked);
         }
     }
 }

@@ -13,10 +13,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.testing.MemoryNetwork;
+import org.reachline.testing.OpenPaths;
 import org.reachline.testing.ReleasedFiles;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
@@ -73,6 +78,47 @@ final class ReplicatedStoreTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void nodesThatCannotWriteArePassedOverByWritersAndReaders(int full) throws IOException {
+        start("a", "b", "c", "d", "e");
+        for (Peer peer : peers.subList(0, full)) {
+            Files.createFile(folder.resolve(peer.name()));
+        }
+        IntStream.range(0, 40).forEach(index -> stores.getLast().put(key(index), VALUE));
+
+        IntStream.range(0, 40).forEach(index -> {
+            assertThat(peers)
+                    .filteredOn(peer -> disk(peer.name()).get(key(index)).isPresent())
+                    .hasSize(2);
+            assertThat(stores.getFirst().get(key(index))).contains(VALUE);
+        });
+        assertThat(stores.getFirst().get(key(40))).isEmpty();
+    }
+
+    @Test
+    void theNameOfAValueIsSyncedWhenItIsPublished() throws IOException {
+        FolderStore disk = disk("node");
+        disk.stage(key(0), VALUE, 1);
+        Path syncs = folder.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            assertThat(disk.publish(key(0), 1)).isTrue();
+            recording.dump(syncs);
+        }
+        assertThat(RecordingFile.readAllEvents(syncs))
+                .extracting(event -> event.getString("path"))
+                .contains(folder.resolve("node").toString());
+    }
+
+    @Test
+    void onlyItsOwnerCanReadAValue() throws IOException {
+        start("a");
+        stores.getFirst().put(key(0), VALUE);
+        assertThat(OpenPaths.below(folder.resolve("node0"))).allMatch(path -> path.endsWith("ledger"));
+    }
+
     @Test
     void silentHoldersCostAMiss() {
         start("a", "b", "c");
@@ -84,7 +130,7 @@ final class ReplicatedStoreTest {
     @Test
     void holdersThatAreBothSlowCostNoMiss() {
         start("a", "b");
-        byte[] reply = Cbor.write(new StoreRequest.Reply(VALUE));
+        byte[] reply = Cbor.write(new StoreRequest.Reply(VALUE, false));
         for (Peer holder : peers) {
             network.leave(holder.name());
             network.join(holder)

@@ -43,12 +43,14 @@ final class GraphReuse {
     }
 
     /**
-     * Takes a complete answer, and either all its markings or no diagram. A graph without diagrams answers nothing,
-     * but makes the next task with the same dynamics want its own.
+     * Takes a complete answer, and either all its markings or no diagram. Without diagrams only a note is kept,
+     * which makes the next task with the same dynamics want its own.
      */
     void keep(byte[] task, Answer answer, long cpuMillis, List<MarkingDiagram> diagrams) {
         Dynamics dynamics = Dynamics.of(CanonicalTask.decode(task));
-        if (!diagrams.isEmpty() || results.graph(dynamics).isEmpty()) {
+        if (diagrams.isEmpty()) {
+            results.noteUnkept(dynamics);
+        } else {
             boolean composed = answer.source() == Source.COMPOSED;
             results.storeGraph(
                     dynamics,
@@ -64,26 +66,24 @@ final class GraphReuse {
     }
 
     boolean isKept(Task task) {
-        return results.graph(Dynamics.of(task))
-                .filter(kept -> !kept.diagrams().isEmpty())
-                .isPresent();
+        return results.graph(Dynamics.of(task)).isPresent();
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task. A lack of memory costs only traces. */
     Optional<Reading> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
         try {
-            return results.graph(dynamics).flatMap(kept -> answer(task, dynamics, kept, run));
+            Optional<KeptGraph> graph = results.graph(dynamics);
+            if (graph.isEmpty() && results.wasUnkept(dynamics)) {
+                run.wantGraph();
+            }
+            return graph.flatMap(kept -> answer(task, dynamics, kept, run));
         } finally {
             run.endTracing();
         }
     }
 
     private Optional<Reading> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
-        if (kept.diagrams().isEmpty()) {
-            run.wantGraph();
-            return Optional.empty();
-        }
         Tracing tracing = new Tracing(kept, run);
         try {
             GraphQuery query = new GraphQuery(task, dynamics.numbering(), kept);

@@ -12,7 +12,7 @@ import org.reachline.task.Outcome;
  * @param numbering how those indexes relate to the task's {@link Dynamics}
  * @param claims see {@link Dynamics#claims}
  * @param cpuMillis the processor time that it took
- * @param diagrams all its markings, or none if they would have cost too much
+ * @param diagrams all its markings
  */
 record KeptGraph(
         byte[] task,

@@ -22,7 +22,8 @@ import org.reachline.task.Outcome;
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 2 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] GRAPH = "graph 2 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] GRAPH = "graph 3 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
@@ -42,7 +43,7 @@ final class StoredResults implements AutoCloseable {
         return store.get(Bytes.concat(OUTCOME, task)).map(bytes -> Cbor.read(bytes, Outcome.class));
     }
 
-    /** A graph with diagrams may have replaced one without. */
+    /** The graph of a later task with these dynamics replaces an earlier one. */
     Optional<KeptGraph> graph(Dynamics dynamics) {
         return pieces.getLatest(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
     }
@@ -55,6 +56,16 @@ final class StoredResults implements AutoCloseable {
     /** Blocks until it is stored. */
     void storeGraph(Dynamics dynamics, KeptGraph graph) {
         pieces.put(Bytes.concat(GRAPH, dynamics.bytes()), Cbor.write(graph));
+    }
+
+    /** Tells whether a task with these dynamics has ended without its graph. */
+    boolean wasUnkept(Dynamics dynamics) {
+        return store.get(Bytes.concat(UNKEPT, dynamics.bytes())).isPresent();
+    }
+
+    /** The note has a key of its own, so that it never replaces a graph. */
+    void noteUnkept(Dynamics dynamics) {
+        store.put(Bytes.concat(UNKEPT, dynamics.bytes()), new byte[0]);
     }
 
     Optional<StageReuse.KeptStage> stage(Stage stage) {

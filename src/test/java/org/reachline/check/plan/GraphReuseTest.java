@@ -296,6 +296,32 @@ final class GraphReuseTest {
     }
 
     @Test
+    void aTaskWithoutItsGraphReplacesNoneThatItCouldNotRead() {
+        Task task = CanonicalTask.decode(
+                CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes());
+        byte[] bytes = CanonicalTask.of(task).bytes();
+        Answer answer = plan(bytes, keeping(CheckOptions.Method.EXPLORE), store, memory);
+        Store slowToRead = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return Optional.empty();
+            }
+
+            @Override
+            public void put(byte[] key, byte[] value) {
+                store.put(key, value);
+            }
+        };
+        try (StoredResults results = new StoredResults(slowToRead)) {
+            new GraphReuse(results, memory, 0).keep(bytes, answer, 0, List.of());
+        }
+
+        try (StoredResults results = new StoredResults(store)) {
+            assertThat(new GraphReuse(results, memory, 0).isKept(task)).isTrue();
+        }
+    }
+
+    @Test
     void aStoredResultDoesNotStandInForAGraphThatIsToBeKept() {
         byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
         CheckOptions keeping = keeping(CheckOptions.Method.AUTO);

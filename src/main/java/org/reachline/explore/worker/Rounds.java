@@ -7,6 +7,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.RoundSummary;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.shard.Admission;
+import org.reachline.shard.RoundWork;
 import org.reachline.shard.Shards;
 
 /**
@@ -23,6 +24,9 @@ import org.reachline.shard.Shards;
  * <p>The order to hold reaches the owners in different rounds, but all get the same orders in the same sequence. So each
  * counts them, and a summary has the highest count. An owner begins the next round once it has been told to go on after that
  * many. No owner then waits in a round that the others do not begin.
+ *
+ * <p>An owner whose wait has run out lacks a part of the summary, and may begin a round before which the others hold. They
+ * see that from its count, and pass that round on without expanding.
  */
 final class Rounds {
     /** No owner expands for longer in one round, since its mail and any cut wait meanwhile. */
@@ -42,6 +46,9 @@ final class Rounds {
 
     /** By owner: the last round that it has ended towards this one. */
     private final int[] heard;
+
+    /** By owner: its count of ended holds, as it last told it. */
+    private final int[] endedHoldsOf;
 
     /** The bundles of later rounds. */
     private List<Message.Bundle> ahead = new ArrayList<>();
@@ -70,6 +77,7 @@ final class Rounds {
             sources[index] = exchange.hops.sources(index);
         }
         heard = new int[exchange.owners().size()];
+        endedHoldsOf = new int[heard.length];
     }
 
     void accept(Message.Bundle bundle) {
@@ -81,6 +89,7 @@ final class Rounds {
         StageEnd end = bundle.stageEnd();
         if (end != null) {
             heard[end.owner()] = Math.max(heard[end.owner()], bundle.round());
+            endedHoldsOf[end.owner()] = Math.max(endedHoldsOf[end.owner()], end.endedHolds());
             summary = bundle.round() >= round ? summary.and(end.summary()) : summary;
         }
     }
@@ -94,7 +103,7 @@ final class Rounds {
 
     /** Whether a round is running, or the next is due. */
     boolean isActive() {
-        return running || endedHolds >= lastSummary.holds();
+        return running || mayGoOn() || isAwaited();
     }
 
     boolean isExpanding() {
@@ -108,6 +117,13 @@ final class Rounds {
     /** Begins the next round, if that is due. */
     void beginIfDue(long nowNanos) {
         if (running || !isActive()) {
+            return;
+        }
+        if (!mayGoOn()) {
+            running = true;
+            stage = EXPANDING;
+            summary = summary.and(new RoundSummary(RoundWork.NONE, lastSummary.collect(), lastSummary.holds()));
+            nextStage(nowNanos);
             return;
         }
         if (lastSummary.collect()) {
@@ -152,6 +168,20 @@ final class Rounds {
         waiting.forEach(this::accept);
     }
 
+    private boolean mayGoOn() {
+        return endedHolds >= lastSummary.holds();
+    }
+
+    /** Whether another owner has begun the next round without knowing that this one holds before it. */
+    private boolean isAwaited() {
+        for (int owner = 0; owner < heard.length; owner++) {
+            if (heard[owner] >= round && endedHoldsOf[owner] < lastSummary.holds()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean hasHeardAll() {
         for (int source : sources[stage]) {
             if (heard[source] < round) {
@@ -164,7 +194,7 @@ final class Rounds {
     private void nextStage(long nowNanos) {
         sinceNanos = nowNanos;
         if (++stage < targets.length) {
-            exchange.endStage(targets[stage], round, new StageEnd(self, summary));
+            exchange.endStage(targets[stage], round, new StageEnd(self, summary, endedHolds));
         }
     }
 }

@@ -6,18 +6,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
 import org.reachline.testing.Outcomes;
 
 class HoldingTest {
     /** An owner that began one round more would wait in it for the others, until its time limit. */
-    @Test
-    void allOwnersHoldAfterTheSameRoundWhenNothingFails() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void allOwnersHoldAfterTheSameRoundWhenNothingFails(boolean scouts) {
         long inRounds = LongStream.range(0, 60)
                 .parallel()
                 .filter(seed -> {
-                    Simulation world = new Simulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5));
+                    Simulation world = new Simulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), scouts);
                     Exploration exploration = world.startCalmly(world.peers, List.of());
                     world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
 

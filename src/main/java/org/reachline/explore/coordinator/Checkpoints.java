@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.CheckpointLog;
@@ -107,7 +108,12 @@ final class Checkpoints {
             superseded.add(old.manifest());
             superseded.addAll(Objects.requireNonNullElse(filesOf.remove(old), List.of()));
         }
-        filesOf.values().forEach(kept -> kept.forEach(superseded::remove));
+        // A file that was copied again has other holders in later checkpoints.
+        Set<String> needed = filesOf.values().stream()
+                .flatMap(List::stream)
+                .map(StoredFile::name)
+                .collect(Collectors.toSet());
+        superseded.removeIf(file -> needed.contains(file.name()));
         Sweep sweep = new Sweep(
                 next,
                 Stream.concat(committed.stream().map(Pointer::id), Stream.ofNullable(inDoubt))

@@ -1,5 +1,6 @@
 package org.reachline.explore.group;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,9 @@ public interface RunFiles {
 
     /** Reads one node's copy, or gives nothing if that is missing or damaged. Fails if the node does not say. */
     CompletableFuture<Optional<byte[]>> read(String name, Peer holder);
+
+    /** Gives the numbers of those of another node's files that are named by a prefix and a number. Fails if it does not say. */
+    CompletableFuture<BitSet> list(String prefix, Peer holder);
 
     /** Returns files on this node whose names have a prefix. Unlike all others, their calls block. */
     SpillFiles spillFiles(String prefix);

@@ -1,6 +1,7 @@
 package org.reachline.explore.node;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,11 @@ final class CopiedFiles implements RunFiles {
     }
 
     @Override
+    public CompletableFuture<BitSet> list(String prefix, Peer holder) {
+        return call(holder, Operation.LIST, prefix, NOTHING).thenApply(BitSet::valueOf);
+    }
+
+    @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The next sweep finds what stays behind.
     public void sweep(Peer node, Sweep sweep) {
         if (isSelf(node)) {
@@ -106,6 +112,7 @@ final class CopiedFiles implements RunFiles {
     enum Operation {
         KEEP,
         READ,
+        LIST,
         DELETE,
         SWEEP
     }

@@ -48,6 +48,9 @@ final class FileServer {
             case READ -> {
                 return folders.read(request.run(), request.name()).orElse(NOTHING);
             }
+            case LIST -> {
+                return folders.numbers(request.run(), request.name()).toByteArray();
+            }
             case KEEP -> {
                 folders.write(request.run(), request.name(), request.content());
                 folders.sync(request.run(), request.name());

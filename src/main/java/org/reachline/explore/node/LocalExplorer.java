@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.shard.StateSpaces;
 import org.reachline.store.Checksum;
+import org.reachline.store.Folders;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
@@ -96,7 +96,7 @@ public final class LocalExplorer implements AutoCloseable {
     private FileLock lockRunOf(byte[] task) {
         try {
             if (locks == null) {
-                Files.createDirectories(folder);
+                Folders.createPrivate(folder);
                 locks = FileChannel.open(folder.resolve("locks"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 discardAbandoned();
             }

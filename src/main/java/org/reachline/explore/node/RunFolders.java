@@ -2,6 +2,7 @@ package org.reachline.explore.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,9 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,9 +40,16 @@ final class RunFolders {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final long FULL_BELOW_BYTES = 16 << 20;
     private static final Pattern NAME = Pattern.compile("[\\w-]{1,200}");
+    private static final Set<StandardOpenOption> FOR_WRITING =
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private final Path root;
     private final DiskQuota quota;
+
+    /** Files whose sync has failed. A second sync would report success without writing them. */
+    private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
 
     RunFolders(Path root) {
         this.root = root;
@@ -67,10 +79,10 @@ final class RunFolders {
             ByteBuffer.wrap(content)
         };
         try {
-            quota.take(Files.createDirectories(folderOf(run)), content.length);
+            Folders.createPrivate(root);
+            quota.take(Folders.createPrivate(folderOf(run)), content.length);
             // Writing the same bytes over a file, unlike truncating it first, cannot harm a synced copy.
-            try (FileChannel file =
-                    FileChannel.open(pathOf(run, name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (FileChannel file = FileChannel.open(pathOf(run, name), FOR_WRITING, OWNER_ONLY)) {
                 while (parts[0].hasRemaining() || parts[1].hasRemaining()) {
                     file.write(parts);
                 }
@@ -82,11 +94,20 @@ final class RunFolders {
     }
 
     void sync(String run, String name) {
+        Path file = pathOf(run, name);
         try {
-            for (Path path : List.of(pathOf(run, name), folderOf(run), root)) {
+            if (unsynced.contains(file)) {
+                DurableFiles.write(file, Files.readAllBytes(file));
+                if (read(run, name).isEmpty()) {
+                    throw new IOException(file + " did not reach the disk");
+                }
+                unsynced.remove(file);
+            }
+            for (Path path : List.of(file, folderOf(run), root)) {
                 DurableFiles.sync(path);
             }
         } catch (IOException e) {
+            unsynced.add(file);
             throw failure(e);
         }
     }
@@ -136,6 +157,17 @@ final class RunFolders {
         namesIn(folderOf(run), Files::isRegularFile).stream().filter(garbage).forEach(name -> delete(run, name));
     }
 
+    /** Returns the numbers of the files that are named by a prefix and a number. */
+    BitSet numbers(String run, String prefix) {
+        BitSet numbers = new BitSet();
+        namesIn(folderOf(run), _ -> true).stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> Ints.tryParse(name.substring(prefix.length())))
+                .filter(number -> number != null && number >= 0)
+                .forEach(numbers::set);
+        return numbers;
+    }
+
     /** Throws {@link UncheckedIOException} if they cannot be listed. */
     Set<String> runs() {
         return namesIn(root, Files::isDirectory);
@@ -157,6 +189,7 @@ final class RunFolders {
     /** Deletes a run's folder. What cannot be deleted now is listed again by {@link #runs}. */
     void discard(String run) {
         quota.forget(folderOf(run));
+        unsynced.removeIf(file -> file.startsWith(folderOf(run)));
         try {
             Folders.deleteIfExists(folderOf(run));
         } catch (IOException e) {

@@ -1,6 +1,8 @@
 package org.reachline.explore.worker;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,13 @@ final class FileSeries {
     private final Session session;
     private final Actor worker;
     private final String prefix;
-    private final List<FileRange> secured = new ArrayList<>();
+
+    /** The holders of each file that has been secured, from the first on. */
+    private final List<List<Peer>> secured = new ArrayList<>();
+
+    /** The secured files whose copy is gone, or on a node that does not answer. */
+    private final BitSet alone = new BitSet();
+
     private int begun;
     private int writing;
     private @Nullable Throwable failure;
@@ -58,34 +66,90 @@ final class FileSeries {
     }
 
     /**
-     * Syncs and copies the first {@code count} files, which are written, one at a time. Then it gives all that are secured,
-     * which are more only if a later checkpoint has replaced the caller's.
+     * Syncs and copies the first {@code count} files, which are written, one at a time. Those that an earlier checkpoint
+     * secured are copied again if their copy has been lost since. Then it gives all that are secured, which are more
+     * only if a later checkpoint has replaced the caller's.
      */
     void secure(int count, List<Peer> copyTargets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
-        if (failure != null) {
-            onFailure.accept(failure);
-        } else if (FileRange.countOf(secured) >= count) {
-            then.accept(List.copyOf(secured));
-        } else {
-            int next = FileRange.countOf(secured);
-            worker.await(
-                    session.files().secure(prefix + next, copyTargets),
-                    holders -> {
-                        // A checkpoint that was given up may still be securing the same files.
-                        if (FileRange.countOf(secured) == next) {
-                            FileRange.append(secured, prefix, holders);
-                        }
-                        secure(count, copyTargets, then, onFailure);
-                    },
-                    onFailure);
-        }
+        List<Peer> keepers = secured.stream()
+                .flatMap(holders -> holders.stream().skip(1))
+                .distinct()
+                .toList();
+        new Securing(count, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());
     }
 
     /** Deletes the files that no checkpoint can have. */
     void deleteUnsecured() {
-        for (int number = FileRange.countOf(secured); number < begun; number++) {
+        for (int number = secured.size(); number < begun; number++) {
             session.files()
                     .delete(prefix + number, List.of(session.environment().self()));
+        }
+    }
+
+    /** One checkpoint's way through the files. One that was given up may still be on its way. */
+    private final class Securing {
+        private final int count;
+        private final List<Peer> targets;
+        private final Consumer<List<FileRange>> then;
+        private final Consumer<Throwable> onFailure;
+
+        Securing(int count, List<Peer> targets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+            this.count = count;
+            this.targets = targets;
+            this.then = then;
+            this.onFailure = onFailure;
+        }
+
+        /** Asks each node that has taken copies which ones it still has. */
+        void check(Iterator<Peer> keepers) {
+            if (!keepers.hasNext()) {
+                copyNext();
+                return;
+            }
+            Peer keeper = keepers.next();
+            int known = secured.size();
+            Consumer<BitSet> note = held -> {
+                for (int number = 0; number < known; number++) {
+                    if (secured.get(number).contains(keeper) && !held.get(number)) {
+                        alone.set(number);
+                    }
+                }
+                check(keepers);
+            };
+            worker.await(session.files().list(prefix, keeper), note, _ -> {
+                // Each file would otherwise wait for it first.
+                if (targets.remove(keeper)) {
+                    targets.add(keeper);
+                }
+                note.accept(new BitSet());
+            });
+        }
+
+        private void copyNext() {
+            if (failure != null) {
+                onFailure.accept(failure);
+            } else if (alone.isEmpty() && secured.size() >= count) {
+                List<FileRange> ranges = new ArrayList<>();
+                secured.forEach(holders -> FileRange.append(ranges, prefix, holders));
+                then.accept(List.copyOf(ranges));
+            } else {
+                copy(alone.isEmpty() ? secured.size() : alone.nextSetBit(0));
+            }
+        }
+
+        private void copy(int number) {
+            worker.await(
+                    session.files().secure(prefix + number, List.copyOf(targets)),
+                    holders -> {
+                        if (number == secured.size()) {
+                            secured.add(holders);
+                        } else if (alone.get(number)) {
+                            secured.set(number, holders);
+                            alone.clear(number);
+                        }
+                        copyNext();
+                    },
+                    onFailure);
         }
     }
 }

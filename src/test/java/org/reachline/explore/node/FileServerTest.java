@@ -8,10 +8,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.store.Cbor;
+import org.reachline.testing.OpenPaths;
 
 class FileServerTest {
     @TempDir
@@ -36,6 +39,37 @@ class FileServerTest {
         assertThat(server.serve(request(CopiedFiles.Operation.READ, "copy99", 0))
                         .join())
                 .isEmpty();
+    }
+
+    @Test
+    void aNodeTellsWhichFilesOfASeriesItHolds() {
+        FileServer server = new FileServer(new RunFolders(folder), Runnable::run, Runnable::run);
+        for (String name : List.of("log-1-0", "log-1-2", "log-11-1", "other")) {
+            server.serve(request(CopiedFiles.Operation.KEEP, name, 1)).join();
+        }
+        byte[] numbers =
+                server.serve(request(CopiedFiles.Operation.LIST, "log-1-", 0)).join();
+        assertThat(BitSet.valueOf(numbers).stream()).containsExactly(0, 2);
+    }
+
+    @Test
+    void aFileWhoseSyncHasFailedIsWrittenAnewByTheNext() throws IOException {
+        RunFolders folders = new RunFolders(folder);
+        folders.write("run", "name", new byte[] {7});
+        Path file = folders.folderOf("run").resolve("name");
+        Path oldBlocks = Files.move(file, folder.resolve("old-blocks"));
+        assertThatThrownBy(() -> folders.sync("run", "name")).isInstanceOf(UncheckedIOException.class);
+        Files.createLink(file, oldBlocks);
+        folders.sync("run", "name");
+        Files.write(oldBlocks, new byte[9]);
+        assertThat(folders.read("run", "name")).contains(new byte[] {7});
+    }
+
+    @Test
+    void onlyTheirOwnerCanReadTheFilesOfARun() throws IOException {
+        RunFolders folders = new RunFolders(folder.resolve("checkpoints"));
+        folders.write("run", "name", new byte[1]);
+        assertThat(OpenPaths.below(folder.resolve("checkpoints"))).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.reachline.explore.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,13 +69,27 @@ final class SimulatedFiles implements RunFiles {
 
     @Override
     public CompletableFuture<Optional<byte[]>> read(String name, Peer holder) {
+        return ask(holder, () -> world.node(holder).disk.find(name));
+    }
+
+    @Override
+    public CompletableFuture<BitSet> list(String prefix, Peer holder) {
+        return ask(
+                holder,
+                () -> world.node(holder).disk.names().stream()
+                        .filter(name -> name.startsWith(prefix))
+                        .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())))
+                        .collect(BitSet::new, BitSet::set, BitSet::or));
+    }
+
+    private <T> CompletableFuture<T> ask(Peer holder, Supplier<T> answer) {
         if (!holder.equals(node.self()) && (!world.node(holder).answers() || world.dropsMessage())) {
-            CompletableFuture<Optional<byte[]>> unanswered = new CompletableFuture<>();
+            CompletableFuture<T> unanswered = new CompletableFuture<>();
             long nanos = world.random.nextBoolean() ? TIMEOUT_NANOS : world.timeline.delayNanos(DISK_MILLIS);
             node.later(nanos, () -> unanswered.completeExceptionally(new IOException("no answer")));
             return unanswered;
         }
-        return delayed(() -> world.node(holder).disk.find(name));
+        return delayed(answer);
     }
 
     @Override

@@ -1,0 +1,62 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.Exploration;
+import org.reachline.shard.packed.PackedSpace;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
+import org.reachline.transport.Peer;
+
+/** The checkpoints of an untimed search share a log, whose first files were copied long ago. */
+class LostCopiesTest {
+    private final Task task = Task.of(Models.parse("""
+            module Counter { place left = 17, done  transition count : left -> done }
+            configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter }
+            """));
+    private final Simulation world = LongStream.iterate(0, seed -> seed + 1)
+            .mapToObj(seed -> new Simulation(seed, task, 0, 4))
+            .filter(drawn -> drawn.space.real() instanceof PackedSpace
+                    && drawn.peers.stream().map(Peer::machine).distinct().count() == 4)
+            .findFirst()
+            .orElseThrow();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkpointsAfterTheLossOfTheCopiesOutliveTheSearchingNode(boolean comesBackEmpty) {
+        Peer searcher = world.peers.get(0);
+        Peer keeper = world.peers.get(1);
+        List<Peer> spares = world.peers.subList(1, 3);
+        Exploration first = world.startCalmly(List.of(searcher), spares);
+        world.timeline.runUntil(
+                () -> world.node(keeper).disk.names().stream()
+                                .filter(name -> name.contains("-log-"))
+                                .count()
+                        > 1,
+                Duration.ofHours(1));
+        world.node(keeper).disk.wipe();
+        if (comesBackEmpty) {
+            world.restart(world.node(keeper));
+        } else {
+            world.node(keeper).pause(Duration.ofDays(1).toNanos());
+        }
+        int wanted = world.catalog.commits() + 3;
+        world.timeline.runUntil(() -> world.catalog.commits() == wanted, Duration.ofHours(1));
+        assertThat(first.outcome()).isNotDone();
+        world.node(searcher).disk.wipe();
+        world.restart(world.node(searcher));
+
+        Exploration second = world.startCalmly(List.of(world.peers.getLast()), spares);
+        world.timeline.runUntil(second.outcome()::isDone, Duration.ofHours(1));
+        assertThat(second.outcome()).isCompleted();
+        Outcomes.assertRight(task, second.outcome().join());
+        assertThat(second.outcome().join().work().resumedStates()).isPositive();
+        assertThat(world.breaches).isEmpty();
+    }
+}

@@ -49,6 +49,8 @@ public final class Tracer implements PathSearch {
                 throw failure;
             }
             finished = true;
+        } catch (OutOfMemoryError | StackOverflowError _) {
+            finished = true;
         }
         return !finished;
     }

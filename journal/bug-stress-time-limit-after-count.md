@@ -1,0 +1,11 @@
+# The time limit did not hold once the tasks were answered
+
+Case `stress-time-limit-after-count`. Found by the tester `stress`, a model.
+
+- **Showed:** 400 failing `live` properties ran for over a minute past `--time-limit 11`.
+- **Cause:** Each ran the line on for its likely cause, even from the same state. Neither that nor the replays could be interrupted.
+- **Fix:** `Jams` runs the line once for each state, within one budget for the result. A second past the limit, replays and hints are interrupted: the verdicts stand, and the
+  remaining traces are left out. A job that gives up has a second each for its last search and its last replays.
+- **Test:** `OwnPropertiesInterruptionTest`, and `ExtremeModelsTest.eachOfManyFailuresNamesItsLikelyCause`.
+- **Cost:** Past some thousand failures in a large net, the later ones name no likely cause. With thousands of wide traces, a job that gives up can end about 2 s later than
+  the manual says.

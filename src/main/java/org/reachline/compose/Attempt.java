@@ -33,6 +33,7 @@ final class Attempt {
     private final Workshop workshop;
     private final Meter meter;
     private @Nullable Reachability searching;
+    private @Nullable SymbolicTask running;
     private boolean searched;
     private long statesKnown;
     private long nextEstimate;
@@ -69,6 +70,11 @@ final class Attempt {
         return searched;
     }
 
+    /** Whether it has failed in a search for a path. */
+    boolean failedInTracing() {
+        return running != null && running.isTracing();
+    }
+
     /** Returns a composition without components, whose work holds only the explored states. */
     Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
         return run(task, layOut, new Restoration(Map.of()));
@@ -79,6 +85,7 @@ final class Attempt {
         try (meter) {
             List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter));
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
+            running = symbolic;
             Reachability reachability = new Reachability(symbolic);
             restoration.load(symbolic, reachability);
             searching = reachability;

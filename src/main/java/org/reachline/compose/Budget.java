@@ -14,6 +14,9 @@ public interface Budget {
     /** Hears that the next polls tell of all states, and that only edges and paths are left to do. */
     default void allStatesKnown() {}
 
+    /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
+    default void lacksMemoryForPaths() {}
+
     /** Whether orders are tried before the work begins, which pays only on long tasks. No states are shown meanwhile. */
     default boolean seeksOrderFirst() {
         return false;

@@ -38,7 +38,7 @@ final class Contest {
 
     private final TimeScale scale;
     private final Task task;
-    private final Workshop workshop;
+    private Workshop workshop;
     private final Budget budget;
     private final List<ComponentUse> components = new ArrayList<>();
     private final Layouts layouts;
@@ -82,8 +82,7 @@ final class Contest {
                     seekOrder();
                 }
                 begun = true;
-                won = new Attempt(workshop, this::pollFavourite)
-                        .run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
+                won = attemptFavourite(observer);
             } catch (Dismissed _) {
                 won = challengersOutcome;
             }
@@ -98,6 +97,24 @@ final class Contest {
                 new Outcome(true, outcome.shares(), witnesses, work, verdicts, outcome.knowsTimeLocks()),
                 List.copyOf(components),
                 won.graph());
+    }
+
+    /**
+     * Returns null if a search for a path runs out of memory. That leaves the sets unfit for use, so they are to be made
+     * again, and the counts and verdicts are then given without that search.
+     */
+    private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
+        Attempt attempt = new Attempt(workshop, this::pollFavourite);
+        try {
+            return attempt.run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
+        } catch (NoVerdictException failure) {
+            if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !attempt.failedInTracing()) {
+                throw failure;
+            }
+            workshop = new Workshop(workshop.spaces(), workshop.pools(), workshop.tuning().withoutTracingOnSets());
+            budget.lacksMemoryForPaths();
+            return null;
+        }
     }
 
     private void used(Instance instance, boolean built) {

@@ -46,9 +46,11 @@ final class SetPaths {
                 && start.equals(State.declared(task.model, task.entries.getFirst()));
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
-            forest.tryWithin(
-                    guided ? RING_WORK_FACTOR * tuning.nearWitnessWork() : Long.MAX_VALUE,
-                    () -> widen(rings, start, through));
+            if (tuning.tracesOnSets()) {
+                task.trace(() -> forest.tryWithin(
+                        guided ? RING_WORK_FACTOR * tuning.nearWitnessWork() : Long.MAX_VALUE,
+                        () -> widen(rings, start, through)));
+            }
             if (rings.getLast().contains(start)) {
                 return Optional.of(descend(start, rings.reversed().subList(1, rings.size())));
             }

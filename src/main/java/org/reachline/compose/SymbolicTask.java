@@ -37,6 +37,8 @@ final class SymbolicTask {
     final List<Mode> modes = new ArrayList<>();
     final List<Passage> passages = new ArrayList<>();
 
+    private int openTracings;
+
     SymbolicTask(Task task, List<LevelLayout> layouts, Forest forest) {
         this.forest = forest;
         images = new Images(forest);
@@ -77,6 +79,18 @@ final class SymbolicTask {
             Relation guard = modes.get(change.source()).filters().of(change.guard());
             passages.add(new Passage(passages.size(), change.source(), change.target(), guard, carry));
         }
+    }
+
+    /** Runs a search on sets whose only purpose is a path. */
+    void trace(Runnable search) {
+        openTracings++;
+        search.run();
+        openTracings--;
+    }
+
+    /** Whether such a search is under way, or has thrown. */
+    boolean isTracing() {
+        return openTracings > 0;
     }
 
     List<Passage> leaving(Mode mode) {

@@ -10,7 +10,17 @@ import org.reachline.compose.layout.Grain;
  * @param challengeWork when other layouts of components are first tried; those of a plain net come sooner
  * @param nearWitnessWork how long the shortest paths to goals are sought before any path will do
  * @param guidedWitnessWork how long a path to one goal is sought state by state before sets get their first turn
+ * @param tracesOnSets whether paths are also sought on sets
  */
-record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
+record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork, boolean tracesOnSets) {
     static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 20_000_000);
+
+    Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
+        this(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, true);
+    }
+
+    /** Leaves paths to the searches that go state by state, which keep within the memory but may find none. */
+    Tuning withoutTracingOnSets() {
+        return new Tuning(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, false);
+    }
 }

@@ -40,6 +40,7 @@ final class WitnessSearch {
 
     private static final int MOST_FRESH_MISSES = 4;
     private static final int TURN_GROWTH = 4;
+    private static final int SOLE_TURN_FACTOR = 64;
     private static final int WALKS_FACTOR = 20;
 
     private final SymbolicTask task;
@@ -108,22 +109,22 @@ final class WitnessSearch {
         }
         for (Target target : targets) {
             if (open.containsKey(target)) {
-                seek(target, tuning.guidedWitnessWork());
+                seek(target, tuning.guidedWitnessWork(), tuning.tracesOnSets());
             }
         }
         return targets.stream().map(found::get).toList();
     }
 
     /** If a path of its own takes long, the search also branches off the paths to other goals. */
-    private void seek(Target target, long work) {
+    private void seek(Target target, long work, boolean onSets) {
         Forest.Root moments = requireNonNull(open.get(target));
         meter.allocate(Novelty.BYTES);
         try (PathSearch search = guidedTo(moments.get(), target)) {
             BooleanSupplier done = () -> !open.containsKey(target);
             long freshStart = Math.min(work, FRESH_START_WORK * 10 / Math.max(10, targets.size())) >> freshMisses;
             search.run(freshStart, done);
-            if (!done.getAsBoolean()) {
-                seekLastStep(target, freshStart, done);
+            if (onSets && !done.getAsBoolean()) {
+                task.trace(() -> seekLastStep(target, freshStart, done));
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
             for (Visit end : List.copyOf(guidedEnds)) {
@@ -132,15 +133,21 @@ final class WitnessSearch {
                 }
             }
             for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
-                search.run(turn, done);
-                if (!done.getAsBoolean()) {
-                    new QuickestPaths(task, reachability)
-                            .to(List.copyOf(open.keySet()), turn / 2)
-                            .forEach(this::settle);
+                search.run(onSets ? turn : LongMath.saturatedMultiply(turn, SOLE_TURN_FACTOR), done);
+                if (!done.getAsBoolean() && onSets) {
+                    seekOnSets(turn / 2);
+                } else if (!done.getAsBoolean()) {
+                    settle(target, Witness.untraced(target.goal(), Witness.Path.NOT_FOUND));
                 }
             }
         }
         meter.free(Novelty.BYTES);
+    }
+
+    private void seekOnSets(long work) {
+        task.trace(() -> new QuickestPaths(task, reachability)
+                .to(List.copyOf(open.keySet()), work)
+                .forEach(this::settle));
     }
 
     /** The goal may look nothing like the states before it, as when its last step takes many tokens away. */

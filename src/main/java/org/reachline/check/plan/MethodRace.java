@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * <p>One thread uses it. That thread composes, and steers the search whenever the composition polls its budget.
  */
 final class MethodRace {
+    /** A larger task keeps its composed verdicts without their paths, since exploring it might take hours. */
+    private static final long MOST_STATES_EXPLORED_FOR_PATHS = 1_000_000_000;
+
     private static final long WAIT_MILLIS = 20;
 
     /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
@@ -84,7 +87,8 @@ final class MethodRace {
                 Answer answer = compose.apply(trial);
                 trial.charge();
                 compositionForecast = Optional.of(new Forecast(true, trial.millis(), 1));
-                return answer;
+                boolean explorable = trial.lacksPaths && trial.knownStates <= MOST_STATES_EXPLORED_FOR_PATHS;
+                return explorable && !answer.outcome().definitive() ? searchedOr(answer) : answer;
             } catch (NoVerdictException lost) {
                 if (trial.ending == Ending.NONE) {
                     return searchedAfter(lost);
@@ -117,6 +121,7 @@ final class MethodRace {
         private long preparationMillis;
         private long knownStates;
         private boolean allKnown;
+        private boolean lacksPaths;
         private long grownAtNanos;
         private Ending ending = Ending.NONE;
 
@@ -165,6 +170,11 @@ final class MethodRace {
         @Override
         public void allStatesKnown() {
             allKnown = true;
+        }
+
+        @Override
+        public void lacksMemoryForPaths() {
+            lacksPaths = true;
         }
 
         @Override
@@ -239,6 +249,19 @@ final class MethodRace {
     }
 
     /** A search that only hits a limit cannot say why, but the cause that ended the composition often does. */
+    /** The search may find the paths that a composed answer lacks. */
+    private Answer searchedOr(Answer composed) {
+        try {
+            return searched();
+        } catch (CompletionException failure) {
+            run.throwIfCancelled();
+            if (failure.getCause() instanceof NoVerdictException) {
+                return composed;
+            }
+            throw failure;
+        }
+    }
+
     private Answer searchedAfter(NoVerdictException lost) {
         try {
             return searched();

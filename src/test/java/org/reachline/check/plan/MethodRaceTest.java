@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
@@ -19,12 +20,15 @@ import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
+import org.reachline.task.Goal;
+import org.reachline.task.MemoryAccount;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.NoVerdictException.Reason;
 import org.reachline.task.Outcome;
 import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
 import org.reachline.task.Progress.Phase;
+import org.reachline.task.Witness;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.transport.Peer;
@@ -61,6 +65,25 @@ final class MethodRaceTest {
         assertThat(answer.source()).isEqualTo(Source.EXPLORED);
         assertThat(answer.components()).containsExactly(space);
         assertThat(answer.outcome().work().componentsBuilt()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCompositionThatLacksMemoryForItsPathsAnswersOnlyIfExplorationFails(boolean fails) {
+        Witness untraced = Witness.untraced(new Goal(Goal.Kind.DEADLOCK, 0, 0), Witness.Path.NOT_FOUND);
+        Outcome outcome = new Outcome(true, OUTCOME.shares(), List.of(untraced), OUTCOME.work());
+
+        Answer answer = race.decide(budget -> {
+            budget.lacksMemoryForPaths();
+            if (fails) {
+                exploration.outcome().completeExceptionally(MemoryAccount.full());
+            } else {
+                exploration.outcome().complete(OUTCOME);
+            }
+            return new Answer(outcome, Source.COMPOSED, List.of());
+        });
+
+        assertThat(answer.source()).isEqualTo(fails ? Source.COMPOSED : Source.EXPLORED);
     }
 
     @Test

@@ -111,7 +111,8 @@ final class Contest {
             if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !attempt.failedInTracing()) {
                 throw failure;
             }
-            workshop = new Workshop(workshop.spaces(), workshop.pools(), workshop.tuning().withoutTracingOnSets());
+            workshop = new Workshop(
+                    workshop.spaces(), workshop.pools(), workshop.tuning().withoutTracingOnSets());
             budget.lacksMemoryForPaths();
             return null;
         }

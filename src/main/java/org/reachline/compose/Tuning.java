@@ -12,7 +12,13 @@ import org.reachline.compose.layout.Grain;
  * @param guidedWitnessWork how long a path to one goal is sought state by state before sets get their first turn
  * @param tracesOnSets whether paths are also sought on sets
  */
-record Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork, boolean tracesOnSets) {
+record Tuning(
+        Grain grain,
+        long tidyBytes,
+        long challengeWork,
+        long nearWitnessWork,
+        long guidedWitnessWork,
+        boolean tracesOnSets) {
     static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 20_000_000);
 
     Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {

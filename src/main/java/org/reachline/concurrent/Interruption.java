@@ -49,6 +49,11 @@ public final class Interruption {
         };
     }
 
+    /** Does some work to its end, whatever becomes of that around it. It must have a budget of its own. */
+    public static <T> T shielded(Supplier<T> work) {
+        return ScopedValue.where(UNWANTED, () -> false).call(work::get);
+    }
+
     /** Returns work for another thread that is interrupted together with that of this thread. */
     public static <T> Supplier<T> shared(Supplier<T> work) {
         BooleanSupplier unwanted = ofThisThread();

@@ -16,6 +16,7 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.check.Undecided;
+import org.reachline.concurrent.Interruption;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.task.Goal;
@@ -77,14 +78,15 @@ final class Verdicts {
             CycleSample cycles,
             List<Doubt> doubts,
             List<Undecided> undecided) {
-        List<Warning> warnings = Warnings.of(
+        // The replays may have used up the time, and the verdicts cannot be given without the warnings.
+        List<Warning> warnings = Interruption.shielded(() -> Warnings.of(
                 parsed,
                 shares,
                 cycles,
                 doubts.stream()
                         .filter(doubt -> doubt.what() == Allowance.NO_TIME_LOCK)
                         .map(Doubt::configuration)
-                        .toList());
+                        .toList()));
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),

@@ -248,7 +248,6 @@ final class MethodRace {
         return true;
     }
 
-    /** A search that only hits a limit cannot say why, but the cause that ended the composition often does. */
     /** The search may find the paths that a composed answer lacks. */
     private Answer searchedOr(Answer composed) {
         try {
@@ -262,6 +261,7 @@ final class MethodRace {
         }
     }
 
+    /** A search that only hits a limit cannot say why, but the cause that ended the composition often does. */
     private Answer searchedAfter(NoVerdictException lost) {
         try {
             return searched();

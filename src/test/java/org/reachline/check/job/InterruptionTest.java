@@ -6,17 +6,21 @@ import com.google.common.collect.ForwardingList;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Job;
+import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Status;
+import org.reachline.concurrent.Interruption;
 import org.reachline.language.ModelReader;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.warning.Warning;
 
 /** A job that is told to end does not first finish the searches that follow its last task. */
 final class InterruptionTest {
@@ -32,6 +36,36 @@ final class InterruptionTest {
             initial Run  allow deadlock in Off
             switch stop : Run -> Off when b.done keep all
             """;
+
+    @Test
+    void anInterruptionOfTheReplaysCostsOnlyTheTraces() {
+        ScriptedRunner runner = new ScriptedRunner(0, PlainExplorer::explore);
+        Job job = JobDriver.start(
+                JobLabel.of("model", "job", Duration.ZERO),
+                ModelReader.parse(Models.sources("""
+                        module Spinner { place a = 1, b, timer = 1  transition x : a -> b  transition y : b -> a when timer
+                          transition ring : timer[7, inf] -> timer  invariant still : a }
+                        configuration C { instance s : Spinner }
+                        """)),
+                CheckOptions.DEFAULT,
+                runner,
+                Runnable::run);
+
+        Interruption.run(InterruptionTest::isMakingTheResult, () -> runner.answerAll(_ -> true));
+
+        assertThat(job.result().resultNow()).isInstanceOfSatisfying(Result.Complete.class, result -> {
+            assertThat(result.configurations().getFirst().counterexamples())
+                    .singleElement()
+                    .satisfies(found -> assertThat(found.traceLeftOut()).isNotNull());
+            assertThat(result.warnings()).extracting(Warning::kind).contains(Warning.Kind.ZERO_TIME_CYCLE);
+        });
+    }
+
+    private static boolean isMakingTheResult() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Conclusion.class.getName())
+                        && frame.getMethodName().equals("result")));
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {LOOP_WITHOUT_DELAY, PLANNED_END})

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.interpreter.FutureBound;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ import org.reachline.task.Verdict;
 
 /**
  * Holds the trace of a claim against the plain interpreter: that it is a path, that its loop closes, and that it shows
- * the claim to fail, or ends in a counted state. What a formula says of all paths from a state can be checked only by
- * listing them, so where they are too many, a trace can be without a fault and yet not confirmed. Not thread-safe.
+ * the claim to fail, or ends in a counted state. What a formula says of all paths from a state is checked by
+ * listing them, or else by a {@link FutureBound}. Where neither can tell, a trace can be without a fault and yet not confirmed. Not thread-safe.
  */
 public final class TraceCheck {
     private final Interpreter interpreter;
@@ -35,6 +36,9 @@ public final class TraceCheck {
     private @Nullable InterpretedSets listed;
 
     private @Nullable SetAlgebra algebra;
+
+    /** What may follow the last state, if its states are not listed. */
+    private @Nullable FutureBound future;
 
     /** Whether what is not known about a state counts for the trace. */
     private boolean lenient;
@@ -57,9 +61,9 @@ public final class TraceCheck {
         if (loop != Verdict.Trace.NO_LOOP && (loop < 0 || loop >= last || !end.equals(walk(loop, (_, _) -> {})))) {
             return "the last state is not the one from which the loop begins";
         }
-        if (work > 0 && !list(interpreter.initial(), work / 2)) {
-            list(end, work / 2);
-        }
+        if (work > 0 && !list(interpreter.initial(), work / 2) && !list(end, work / 2)) {
+future = NoVerdictException.unlessOverBudget(() -> new FutureBound(interpreter.model(), end, new SearchBudget(work))).orElse(null);
+}
         lenient = true;
         return whyNotShown();
     }
@@ -179,6 +183,9 @@ public final class TraceCheck {
         if (!value) {
             possible.and(possible(goal, false));
         }
+if (future != null && !future.mayCome(goal)) {
+possible.set(last, !value);
+}
         return possible;
     }
 

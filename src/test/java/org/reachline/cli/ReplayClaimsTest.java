@@ -55,6 +55,18 @@ final class ReplayClaimsTest {
     }
 
     @Test
+    void aJamBesideTooManyStatesIsConfirmedFromTheStructure() throws IOException {
+        String model = """
+                module Toggle { place off = 1, on_  transition up : off -> on_  transition down : on_ -> off }
+                module Station { place waiting = 1, part  transition take : waiting + part -> waiting }
+                configuration A { instance station : Station  %s }
+                property p : live station.take
+                """.formatted(instances("t", "Toggle", 300));
+
+        replay(model, emptyTrace("p")).expect(0);
+    }
+
+    @Test
     void aStandstillBeforeAPlannedEndIsNoFailure() throws IOException {
         String model = """
                 module Idle { place waiting = 1 }

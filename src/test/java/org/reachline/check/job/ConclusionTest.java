@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -212,6 +213,32 @@ final class ConclusionTest {
     }
 
     @Test
+    void aModelWithPropertiesIsCountedOnDisk() {
+        Result.Complete result = checkInLittleMemory();
+
+        assertThat(result.states()).isEqualTo(61 * 61 * 61);
+        assertThat(result.deadlock()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a backward search needs all states in memory")
+    void aNestedPropertyIsJudgedOnDisk() {
+        assertThat(checkInLittleMemory().undecided()).isEmpty();
+    }
+
+    private Result.Complete checkInLittleMemory() {
+        return check("""
+                module M { place a = 60, b = 60, c = 60, d, e, f
+                  anytime transition x : a -> d
+                  anytime transition y : b -> e
+                  anytime transition z : c -> f }
+                configuration C { instance m : M }
+                allow no_standstill
+                property ends : AG EF deadlock
+                """, EXPLORING, 2 << 20);
+    }
+
+    @Test
     void aShortResponseIsExactBesideTimesTooLongToHold() {
         assertThat(check(KILN, EXPLORING).properties().getLast().value()).isEqualTo(5);
     }
@@ -235,7 +262,11 @@ final class ConclusionTest {
     }
 
     private Result.Complete check(String text, CheckOptions options) {
-        try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
+return check(text, options, 1 << 28);
+}
+
+private Result.Complete check(String text, CheckOptions options, long memoryBytes) {
+try (LocalChecker checker = new LocalChecker(data, 1, memoryBytes)) {
             return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
                     .result()
                     .join();

@@ -96,6 +96,20 @@ final class ReplayClaimsTest {
     }
 
     @Test
+    void aShortLoopIsNamedBesideOneThatIsTooLongToFollow() throws IOException {
+        String model = """
+                module Counter { place left = 500000, done, full  transition count : left -> done
+                  transition carry : 500000 * done -> full  transition wrap : full -> 500000 * left }
+                module Lamp { place dark = 1, lit  transition up : dark -> lit  transition down : lit -> dark }
+                module Timer { place a = 1, b  transition ring : a[5, inf] -> b }
+                module Valve { place shut = 1 }
+                configuration A { instance a : Counter  instance timer : Timer  instance z : Lamp  %s }
+                """.formatted(instances("v", "Valve", 500));
+
+        assertThat(replay(model, emptyTrace("no_time_lock")).expect(0).out()).contains("z.up fires for ever");
+    }
+
+    @Test
     void aLoopThatIsTooLongToFollowCostsNeitherTheVerdictNorTheTrace() throws IOException {
         Path model = Files.writeString(folder.resolve("long.tnces"), """
                 module Counter { place left = 500000, done  transition count : left -> done

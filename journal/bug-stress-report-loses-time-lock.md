@@ -9,6 +9,6 @@ Case `stress-report-loses-time-lock`. Found by a tester that is a model.
 **Fix.** It finds the loop by Brent's method, in two states of memory. A long loop gives way to that of the smallest frozen cone, and one that is too long gets a line that says so.
 Reports no longer search to confirm a time lock or standstill again; only `replay` does.
 
-**Tests.** `ReplayClaimsTest` (seen to fail before).
+**Tests.** `ReplayClaimsTest.aShortLoopIsNamedBesideOneThatIsTooLongToFollow` (seen to fail before).
 
 **Cost.** None.

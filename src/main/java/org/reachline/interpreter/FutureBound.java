@@ -1,20 +1,22 @@
 package org.reachline.interpreter;
 
-import org.reachline.model.StateFormula;
-import org.reachline.model.Model;
-import java.util.LinkedHashSet;
-import org.reachline.model.Configuration;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.HashMap;
-import org.reachline.model.Transition;
+
 import com.google.common.collect.Lists;
-import org.reachline.model.Switch;
-import java.util.SequencedSet;
-import org.reachline.model.State;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
+
 /**
  * A bound on all that can follow a state, from the structure of the nets alone. What it rules out never happens, however
  * many states there are. It takes a place that may gain tokens to hold any number more, and one that may lose some to
@@ -28,14 +30,20 @@ public final class FutureBound {
     /** For each place its fewest and most tokens and its earliest clock, and the transitions that may fire. They only widen. */
     private record Bounds(int[] fewest, int[] most, long[] earliest, BitSet firing) {
         static Bounds of(State state) {
-            return new Bounds(state.marking().clone(), state.marking().clone(), state.clocks().clone(), new BitSet());
+            return new Bounds(
+                    state.marking().clone(),
+                    state.marking().clone(),
+                    state.clocks().clone(),
+                    new BitSet());
         }
 
         /** Returns whether it has widened. */
         boolean include(Bounds other) {
             boolean widened = false;
             for (int place = 0; place < fewest.length; place++) {
-                widened |= other.fewest[place] < fewest[place] || other.most[place] > most[place] || other.earliest[place] < earliest[place];
+                widened |= other.fewest[place] < fewest[place]
+                        || other.most[place] > most[place]
+                        || other.earliest[place] < earliest[place];
                 fewest[place] = Math.min(fewest[place], other.fewest[place]);
                 most[place] = Math.max(most[place], other.most[place]);
                 earliest[place] = Math.min(earliest[place], other.earliest[place]);
@@ -46,7 +54,8 @@ public final class FutureBound {
         boolean allow(Transition transition) {
             return transition.isTriggeredBy(firing::get)
                     && transition.takes().stream()
-                            .allMatch(take -> most[take.place()] >= take.weight() && earliest[take.place()] <= take.latest())
+                            .allMatch(take ->
+                                    most[take.place()] >= take.weight() && earliest[take.place()] <= take.latest())
                     && transition.tests().stream().allMatch(test -> test.holds(fewest) || test.holds(most));
         }
 
@@ -56,7 +65,8 @@ public final class FutureBound {
                 case Formula.And and -> allowJunction(and.operands(), value, value);
                 case Formula.Or or -> allowJunction(or.operands(), value, !value);
                 case Formula.Comparison comparison ->
-                    comparison.holds(fewest) == value || comparison.places().anyMatch(place -> fewest[place] != most[place]);
+                    comparison.holds(fewest) == value
+                            || comparison.places().anyMatch(place -> fewest[place] != most[place]);
             };
         }
 
@@ -92,8 +102,11 @@ public final class FutureBound {
     /** False only if the formula holds neither in the state nor in any that can follow it. */
     public boolean mayCome(StateFormula formula) {
         return bounds.entrySet().stream().anyMatch(entry -> switch (formula) {
-            case StateFormula.Marking marking -> entry.getValue().allow(marking.formulas().get(entry.getKey()), true);
-            case StateFormula.Fires fires -> fires.transitions().get(entry.getKey()).stream().anyMatch(entry.getValue().firing()::get);
+            case StateFormula.Marking marking ->
+                entry.getValue().allow(marking.formulas().get(entry.getKey()), true);
+            case StateFormula.Fires fires ->
+                fires.transitions().get(entry.getKey()).stream()
+                        .anyMatch(entry.getValue().firing()::get);
             default -> true;
         });
     }

@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.interpreter.FutureBound;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.interpreter.FutureBound;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.Claim;
@@ -62,8 +62,10 @@ public final class TraceCheck {
             return "the last state is not the one from which the loop begins";
         }
         if (work > 0 && !list(interpreter.initial(), work / 2) && !list(end, work / 2)) {
-future = NoVerdictException.unlessOverBudget(() -> new FutureBound(interpreter.model(), end, new SearchBudget(work))).orElse(null);
-}
+            future = NoVerdictException.unlessOverBudget(
+                            () -> new FutureBound(interpreter.model(), end, new SearchBudget(work)))
+                    .orElse(null);
+        }
         lenient = true;
         return whyNotShown();
     }
@@ -183,9 +185,9 @@ future = NoVerdictException.unlessOverBudget(() -> new FutureBound(interpreter.m
         if (!value) {
             possible.and(possible(goal, false));
         }
-if (future != null && !future.mayCome(goal)) {
-possible.set(last, !value);
-}
+        if (future != null && !future.mayCome(goal)) {
+            possible.set(last, !value);
+        }
         return possible;
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Finding;
@@ -262,11 +262,11 @@ final class ConclusionTest {
     }
 
     private Result.Complete check(String text, CheckOptions options) {
-return check(text, options, 1 << 28);
-}
+        return check(text, options, 1 << 28);
+    }
 
-private Result.Complete check(String text, CheckOptions options, long memoryBytes) {
-try (LocalChecker checker = new LocalChecker(data, 1, memoryBytes)) {
+    private Result.Complete check(String text, CheckOptions options, long memoryBytes) {
+        try (LocalChecker checker = new LocalChecker(data, 1, memoryBytes)) {
             return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
                     .result()
                     .join();

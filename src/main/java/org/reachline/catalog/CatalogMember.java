@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -107,6 +108,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             return Optional.empty();
         }
         if (lead == null || !lead.belongsTo(replica, term.getAsLong())) {
+            reportIfAlone(replica);
             lead = BatchingLead.start(replica, term.getAsLong());
         }
         return lead.isOpen() ? Optional.of(lead) : Optional.empty();
@@ -127,5 +129,14 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     public void close() {
         reception.close();
         keeper.close();
+    }
+
+    /** Only the operator can tell that the only copy is an old one. */
+    private static void reportIfAlone(Replica replica) {
+        if (replica.group().members().size() == 1 && replica.changedAtMillis() > 0) {
+            LOG.info(
+                    "The catalog's only copy last changed at {}. If this disk was restored, later jobs and results are gone",
+                    Instant.ofEpochMilli(replica.changedAtMillis()));
+        }
     }
 }

@@ -107,12 +107,15 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
         return holders().anyMatch(standing -> standing.member().name().equals(node.name()));
     }
 
-    /** Keeps the catalog that knows most of the nodes that were asked first. */
+    /** Keeps the catalog that best fits its holder's connection file, and then the nodes that were asked first. */
     private void dropOtherCatalogs(List<Peer> nodes) {
         standings()
+                .max(Comparator.comparingInt(
+                                (Standing standing) -> -standing.strangers().size())
+                        .thenComparingLong(standing -> nodes.stream()
+                                .filter(standing.group().members()::contains)
+                                .count()))
                 .map(Standing::roster)
-                .max(Comparator.comparingLong(
-                        roster -> nodes.stream().filter(roster.seen()::contains).count()))
                 .ifPresent(own -> replies.values()
                         .removeIf(reply -> reply.standing() != null
                                 && !reply.standing().roster().sharesCatalogWith(own)));

@@ -169,9 +169,10 @@ final class Surveyor {
         }
         String wait = "This catalog member has restarted, and waits for a leader or for all members. No answer from: "
                 + survey.silent();
-        return own.claimedBy(listing).certificates().contains(listing.certificate())
-                ? wait
-                : wait + ". Its copy may be another cluster's, since the connection file names none of its members";
+        return own.certificates().contains(listing.certificate())
+                ? wait + ". If they are gone for good, run 'catalog recover'"
+                : wait
+                        + ". Its copy has never run with this connection file's credentials, and may be another cluster's";
     }
 
     private void report(String obstacle) {

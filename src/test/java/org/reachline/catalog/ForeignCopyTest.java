@@ -91,11 +91,12 @@ class ForeignCopyTest {
         }
     }
 
+    /** That cluster ran on the same machines, and was recovered onto this one. */
     private static void startOnAForeignCopy(TestGroup group, String name) throws IOException {
         List<Peer> members = List.of(peer(name));
         CatalogFolder folder = new CatalogFolder(group.folder(name));
         folder.seed(
-                Roster.first(new Group(1_000_000, members), new Listing("another certificate", members)),
+                Roster.first(new Group(1_000_000, members), new Listing("another certificate", group.peers())),
                 folder.emptyTable());
         group.start(name);
     }

@@ -19,6 +19,7 @@ import org.reachline.transport.Peer;
 
 /** A log or a disk that names earlier members must neither serve, nor make the present ones give up their copies. */
 class OlderMembersTest {
+    private static final int LONG_LOG_WRITES = 24;
     private static final Tuning NO_SNAPSHOTS = new Tuning(TestGroup.QUICK.electionTimeout(), 64 << 20);
 
     @TempDir
@@ -31,15 +32,7 @@ class OlderMembersTest {
             writeALongLog(group);
             group.add("b");
             group.put("job", "kept");
-            long whole = await(() -> group.standing("b")).last().index();
-            do {
-                group.network.heal();
-                group.stop("a");
-                group.wipe("a");
-                group.start("a");
-                awaitTrue(() -> group.standing("a").filter(Standing::holdsLog).isPresent());
-                group.network.isolate("b");
-            } while (await(() -> group.standing("a")).last().index() > whole - 10);
+            cutOffWhileItCatchesUp(group, "a", List.of("b"));
             if (restarts) {
                 group.stop("a");
                 group.start("a");
@@ -50,6 +43,30 @@ class OlderMembersTest {
             group.network.heal();
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(CopyFiles.aside(group, "b")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aMemberThatIsCatchingUpCallsInNoFormerMembers() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3, NO_SNAPSHOTS, Survey::floor)) {
+            writeALongLog(group);
+            group.replace("b", "d");
+            group.replace("c", "e");
+            group.put("job", "kept");
+            group.awaitCaughtUp("d");
+            group.awaitCaughtUp("e");
+            for (String former : List.of("b", "c")) {
+                group.stop(former);
+                group.wipe(former);
+                group.start(former);
+            }
+            cutOffWhileItCatchesUp(group, "a", List.of("d", "e"));
+
+            group.assertNoLeadOn(List.of("a"));
+
+            assertThat(group.member("b").isMember()).isFalse();
+            group.network.heal();
+            assertThat(group.get("job")).isEqualTo("kept");
         }
     }
 
@@ -218,9 +235,22 @@ class OlderMembersTest {
 
     /** The log is sent in many pieces, of which the first names a single member. */
     private static void writeALongLog(TestGroup group) {
-        for (int i = 0; i < 24; i++) {
+        for (int i = 0; i < LONG_LOG_WRITES; i++) {
             group.put("filler", "x".repeat(700_000));
         }
+    }
+
+    /** Empties a member's disk, and tries until only a part of the long log has arrived. */
+    private static void cutOffWhileItCatchesUp(TestGroup group, String name, List<String> others) throws IOException {
+        do {
+            group.network.heal();
+            group.awaitCaughtUp(name);
+            group.stop(name);
+            group.wipe(name);
+            group.start(name);
+            await(() -> group.standing(name).filter(Standing::holdsLog));
+            others.forEach(other -> group.network.cut(other, name));
+        } while (await(() -> group.standing(name)).last().index() > LONG_LOG_WRITES - 6);
     }
 
     /** Leaves all stopped, and the first members a minority with disks from before the others joined. */

@@ -38,6 +38,26 @@ class UnavoidableLossTest {
     }
 
     @Test
+    @ExpectedToFail(value = "it takes itself for the only member", withExceptions = AssertionFailedError.class)
+    void anOlderDiskWithItsOwnFileLosesNothingWhileTheOthersAreDown() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.add("b");
+            group.stop(List.of("a", "b"));
+            group.restore("a");
+            group.start("a");
+            group.put("job", "acknowledged");
+
+            group.start("b");
+            awaitTrue(() -> group.member("a").members().size() == 2);
+
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "nothing tells them of the recovery", withExceptions = AssertionFailedError.class)
     void formerMembersThatCannotReachTheirSuccessorLoseNothing() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {

@@ -20,6 +20,7 @@ public final class Guard {
     private final Map<String, Long> runsOfOthers = new HashMap<>();
     private long ticket = random.nextLong();
     private @Nullable Floor floor;
+    private long promisedTerm;
 
     /** Tells this run of the member from all others. */
     public long run() {
@@ -33,15 +34,16 @@ public final class Guard {
 
     /** Admits this member. A later survey may lower the floor's log, if the only holder of that log has lost it. */
     public synchronized void admit(Floor found) {
-        floor = floor == null ? found : new Floor(Math.max(floor.term(), found.term()), found.log());
+        promisedTerm = Math.max(promisedTerm, found.term());
+        floor = new Floor(promisedTerm, found.log());
     }
 
-    /** Promises to follow no earlier term, and to give no other vote in this one. Fails if this member is not admitted. */
+    /** Promises to follow no earlier term, and to give no other vote in this one. Tells whether it could. */
     public synchronized boolean promise(long term) {
         if (floor == null || term <= floor.term()) {
             return false;
         }
-        floor = new Floor(term, floor.log());
+        admit(new Floor(term, floor.log()));
         return true;
     }
 

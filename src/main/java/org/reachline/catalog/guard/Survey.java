@@ -51,7 +51,8 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
                 .filter(roster -> best.lacks(roster) && !copies().isUndone(roster))
                 .flatMap(roster -> roster.group().members().stream());
         Stream<Peer> strangers = all().flatMap(standing -> standing.strangers().stream())
-                .filter(node -> all().noneMatch(standing -> standing.roster().hasSeen(node)));
+                .filter(node -> all().noneMatch(standing ->
+                        standing.roster().hasSeen(node) && !standing.strangers().contains(node)));
         Stream<String> further =
                 Stream.concat(newer, strangers).map(Peer::name).filter(name -> !withoutCopy.contains(name));
         return Stream.concat(best.group().names().stream(), further)

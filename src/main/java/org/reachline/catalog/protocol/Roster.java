@@ -51,12 +51,18 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
     }
 
     public boolean hasSeen(Peer node) {
-        return seen.stream().anyMatch(member -> member.name().equals(node.name()));
+        return new Group(group.generation(), List.of(node)).meets(seen);
     }
 
-    /** Returns the nodes of a connection file that were never members, as far as this roster knows. */
+    /**
+     * Returns the nodes of a connection file that may know better: those that this roster has not seen, or all if the
+     * file has new credentials, since it may then be another cluster's on the same machines.
+     */
     public List<Peer> strangers(Listing listing) {
-        return listing.members().stream().filter(node -> !hasSeen(node)).toList();
+        boolean familiar = certificates.isEmpty() || certificates.contains(listing.certificate());
+        return listing.members().stream()
+                .filter(node -> !(familiar && hasSeen(node)))
+                .toList();
     }
 
     public List<Peer> formerMembers() {

@@ -104,6 +104,11 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    /** Returns when the table last changed, by its leader's clock, or 0 if it never did. */
+    public long changedAtMillis() {
+        return machine.table().changedAtMillis();
+    }
+
     /** Returns how much disk space a majority of the members have left, as far as this member has heard. */
     public long freeBytesOfMajority() {
         List<Long> free = group().names().stream()

@@ -1,0 +1,11 @@
+# With one of three dead, a restart of another stalls the catalog
+
+Case `operator-K12-one-dead-one-restart`, found by a tester that is a model. **Still open.**
+
+**How it shows.** One member is killed, and another restarts on its own whole disk. Nothing is served until the operator recovers.
+
+**Why no fix exists.** Let A and B acknowledge a write while C is cut off. A dies, and B returns on an older disk. B and C then see just what they see after a clean restart of B, and serving would lose the write, with only one bad disk. So serving here and bearing an older disk exclude each other, and a stall is the lesser harm. A note of a clean stop does not help: it is in every backup. Trusting a leader that stayed up does not either: C may have led on, cut off, while A and B elected another. C could rule that out only by clocks, and a paused process or machine breaks those.
+
+**What was done.** Nothing is lost, and `catalog recover` keeps the better of the two copies. The log line now names that command. Five members bear one dead and one restart.
+
+**Test.** `UnavoidableLossTest.oneOfThreeMayRestartWhileAnotherIsDead`, expected to fail.

@@ -1,0 +1,11 @@
+# A sole member on an older disk cannot tell
+
+Case `operator-K7-sole-older-disk`, found by a tester that is a model. **Still open.**
+
+**How it shows.** A catalog of one restarts on an older copy of its folder, and denies the results since.
+
+**Why no fix exists.** All that the node can read went back with the disk, so its start is the same, byte for byte, as the start that followed the backup, where it had to serve. The clock shows only that time has passed, as after a holiday. Considered and dropped: a file's inode (a disk image keeps it, and a moved folder does not); a mark outside `DATA` (a restored machine takes it along, and the documented restore would stall); asking workers or clients (the case has none that outlive the node, and they could only tell of the loss). Even a perfect check could not give the results back: there was one copy.
+
+**What was done.** The member logs when its copy last changed each time it starts to lead. It never leads in a term again.
+
+**Test.** `UnavoidableLossTest.theOnlyMemberOnAnOlderDiskDeniesNothing`, expected to fail.

@@ -1,0 +1,13 @@
+# `catalog recover` kept an old backup, and gave up the complete copy
+
+Case `operator-recover-keeps-older-copy`, found by a tester that is a model.
+
+**How it showed.** n1 had a disk from when it was the only member, n2 was whole and n3 gone. `recover` kept n1's copy: 5 of 5 results were 404.
+
+**Cause.** n1 had elected itself in a term from the clock, so its log ended at the highest position, and the command ranked by position alone.
+
+**Fix.** Members and the command share one ranking, `Copies`, in which a copy that has missed a change of members comes last.
+
+**Test.** `OlderMembersTest.anOlderDiskStopsServingForGoodAndIsNotRecoveredFrom`.
+
+The rules and their costs are in [old-members.md](old-members.md).

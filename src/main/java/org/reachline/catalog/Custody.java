@@ -37,6 +37,7 @@ final class Custody {
         this.listing = listing;
         this.transport = transport;
         this.folder = folder;
+        folder.makePrivate();
         hasCopy = folder.current().isPresent();
     }
 

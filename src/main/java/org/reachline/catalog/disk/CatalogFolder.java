@@ -100,6 +100,13 @@ public record CatalogFolder(Path folder) {
         Files.deleteIfExists(departureFile());
     }
 
+    /** Keeps other users from all that is in this folder, whoever made it and with whatever mode. */
+    public void makePrivate() throws IOException {
+        if (Folders.exists(folder)) {
+            Folders.makePrivate(folder);
+        }
+    }
+
     public Path asideFolder() {
         return folder.resolve("set-aside");
     }
@@ -120,6 +127,7 @@ public record CatalogFolder(Path folder) {
     private void publish(Copy copy, Roster roster) throws IOException {
         List<Copy> earlier = copies();
         copy.writeRoster(roster);
+        makePrivate();
         setAside(earlier);
     }
 

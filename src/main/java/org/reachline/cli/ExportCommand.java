@@ -100,6 +100,9 @@ final class ExportCommand implements Callable<Integer> {
         try (ExportFile file = new ExportFile(output);
                 ExportFile table = markings == null ? null : new ExportFile(markings)) {
             checkArgument(table == null || !file.isSameAs(table), "the graph and the markings need a file each");
+            checkArgument(
+                    !json || !(file.isStandardOutput() || (table != null && table.isStandardOutput())),
+                    "--json prints to standard output, so the graph and the markings need other files");
             Result result;
             try (ProgressLine _ = ProgressLine.of(err, List.of(ticket))) {
                 result = ticket.result().join();

@@ -10,9 +10,12 @@ import org.reachline.store.Cbor;
 public interface EncodedResult {
     InputStream open() throws IOException;
 
+    /** Returns the bytes that it holds in memory. */
+    int size();
+
     default Result decode() {
         try (InputStream bytes = open()) {
-            return Cbor.read(bytes.readAllBytes(), Result.class);
+            return Cbor.readSharingTexts(bytes, Result.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

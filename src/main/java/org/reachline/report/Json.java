@@ -70,6 +70,7 @@ public final class Json {
     /** Returns a generator that neither closes the stream nor, after a failure, completes what it has begun. */
     public static JsonGenerator generator(OutputStream json) throws IOException {
         return MAPPER.createGenerator(json)
+                .setCharacterEscapes(Printable.jsonEscapes())
                 .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
                 .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM)
                 .disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT);

@@ -1,7 +1,11 @@
 package org.reachline.report;
 
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.CharacterEscapes;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps users' text from acting on a terminal or breaking a file. Unsafe are control characters, those that change the
@@ -24,7 +28,40 @@ public final class Printable {
 
     /** Escapes the unsafe characters in one line of JSON. Half a pair is replaced, since strict readers refuse it. */
     static String json(String json) {
-        return replace(json, Printable::isUnsafe, point -> isHalf(point) ? REPLACEMENT : "\\u%04X".formatted(point));
+        return replace(json, Printable::isUnsafe, point -> isHalf(point) ? REPLACEMENT : escape(point));
+    }
+
+    /** Returns what makes a generator of JSON escape the unsafe characters too. */
+    static CharacterEscapes jsonEscapes() {
+        return JsonEscapes.INSTANCE;
+    }
+
+    private static final class JsonEscapes extends CharacterEscapes {
+        static final JsonEscapes INSTANCE = new JsonEscapes();
+
+        private static final long serialVersionUID = 1;
+        private static final int DELETE = 0x7F;
+
+        private final int[] ascii = standardAsciiEscapesForJSON();
+
+        JsonEscapes() {
+            ascii[DELETE] = ESCAPE_STANDARD;
+        }
+
+        @Override
+        public int[] getEscapeCodesForAscii() {
+            return ascii;
+        }
+
+        /** It is asked about each half of a whole pair as well, and the generator escapes those by itself. */
+        @Override
+        public @Nullable SerializableString getEscapeSequence(int character) {
+            return isUnsafe(character) && !isHalf(character) ? new SerializedString(escape(character)) : null;
+        }
+    }
+
+    private static String escape(int point) {
+        return "\\u%04X".formatted(point);
     }
 
     private static String replace(String text, IntPredicate unsafe, IntFunction<String> replacement) {

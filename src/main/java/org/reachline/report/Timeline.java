@@ -1,5 +1,8 @@
 package org.reachline.report;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,13 +15,12 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 
 /**
- * A counterexample sorted by module, for the web page to step through.
- *
- * @param moments starts with the initial state
- * @param ending says what is wrong with the last state
- * @param suspects the modules that the finding concerns, the likeliest cause first
+ * A counterexample sorted by module, for the web page to step through. Its size is the steps times the places that each
+ * changes, which has no limit, so it is written a step at a time.
  */
-public record Timeline(String title, List<Moment> moments, List<String> ending, List<Suspect> suspects) {
+public final class Timeline {
+    private Timeline() {}
+
     /** One step, with what it did to each module that it touched. */
     public record Moment(
             long time, String configuration, String action, boolean switched, Map<String, Activity> modules) {}
@@ -26,15 +28,28 @@ public record Timeline(String title, List<Moment> moments, List<String> ending, 
     /** The transitions that a module fired, and the new tokens of its places that changed, by their local names. */
     public record Activity(List<String> fired, Map<String, Integer> tokens) {}
 
-    public static Timeline of(Model model, Counterexample counterexample) {
+    /**
+     * Writes an object: the {@code title}; the {@code moments}, from the initial state on; the {@code ending}, which says
+     * what is wrong with the last state; and the modules that the finding concerns as {@code suspects}, the likeliest first.
+     */
+    public static void write(Model model, Counterexample counterexample, JsonGenerator json) throws IOException {
         Owners owners = new Owners(model);
-        List<Moment> moments = new ArrayList<>();
-        Playback.End end = new Playback(model).play(counterexample, step -> moments.add(moment(model, owners, step)));
-        return new Timeline(
-                CounterexampleText.heading(counterexample),
-                moments,
-                Endings.explain(model, counterexample, end.state()),
+        json.writeStartObject();
+        json.writeStringField("title", CounterexampleText.heading(counterexample));
+        json.writeArrayFieldStart("moments");
+        Playback.End end = new Playback(model).play(counterexample, step -> {
+            try {
+                json.writeObject(moment(model, owners, step));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        json.writeEndArray();
+        json.writeObjectField("ending", Endings.explain(model, counterexample, end.state()));
+        json.writeObjectField(
+                "suspects",
                 counterexample.traceLeftOut() == null ? suspects(model, counterexample, end.state()) : List.of());
+        json.writeEndObject();
     }
 
     private static List<Suspect> suspects(Model model, Counterexample counterexample, State end) {

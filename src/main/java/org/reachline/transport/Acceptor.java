@@ -38,8 +38,7 @@ final class Acceptor {
     }
 
     void accept(Channel channel) {
-        IncomingLink link = new IncomingLink(
-                String.valueOf(channel.remoteAddress()), handlers, onMessage, channel.eventLoop(), links::remove);
+        IncomingLink link = new IncomingLink(channel, handlers, onMessage, links::remove);
         channel.pipeline()
                 .addLast(encryption.forIncoming(), new Handshake(credentials, Handshake.Role.ACCEPTOR, name), link);
         links.add(link);

@@ -3,8 +3,11 @@ package org.reachline.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -18,6 +21,9 @@ final class IncomingLink extends Link {
     private static final int MAX_OPEN_REQUESTS = 1 << 17;
     private static final Frame ALIVE = new Frame(Frame.Kind.ALIVE, Topic.SCHEDULE, 0, new byte[0]);
 
+    /** The time for a handshake runs from the connection's start, also if it moves to another lane. */
+    private static final AttributeKey<Integer> SILENT_TICKS = AttributeKey.valueOf("silentTicks");
+
     private final String origin;
     private final Handlers handlers;
     private final BiConsumer<Link, Frame> onMessage;
@@ -29,15 +35,12 @@ final class IncomingLink extends Link {
     private int owingTicks;
 
     IncomingLink(
-            String origin,
-            Handlers handlers,
-            BiConsumer<Link, Frame> onMessage,
-            Executor ioThread,
-            Consumer<IncomingLink> onClose) {
-        this.origin = origin;
+            Channel channel, Handlers handlers, BiConsumer<Link, Frame> onMessage, Consumer<IncomingLink> onClose) {
+        origin = String.valueOf(channel.remoteAddress());
         this.handlers = handlers;
         this.onMessage = onMessage;
-        this.ioThread = ioThread;
+        ioThread = channel.eventLoop();
+        silentTicks = Objects.requireNonNullElse(channel.attr(SILENT_TICKS).get(), 0);
         this.onClose = onClose;
     }
 
@@ -79,6 +82,7 @@ final class IncomingLink extends Link {
     /** A connection that moves to another lane gets a new link there. */
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+        context.channel().attr(SILENT_TICKS).set(silentTicks);
         onClose.accept(this);
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.warning;
 
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +29,7 @@ import org.reachline.warning.Warning.Subject;
 public final class Warnings {
     private static final int MOST_OF_A_KIND = 50;
 
-    /** Limits the size of a result. Past it, revisions are told apart by their number of subjects. */
+    /** Limits the size of a result. Past it, revisions are told apart by a digest of the other subjects. */
     private static final int MOST_FURTHER_SUBJECTS = 5_000;
 
     private static final String CAPPED = " more warnings like this)";
@@ -87,12 +89,21 @@ public final class Warnings {
                 .collect(Collectors.toCollection(ArrayList::new));
         int unnamed = subjects.size() - MOST_FURTHER_SUBJECTS;
         if (unnamed > 0) {
+            String digest = digest(subjects.subList(MOST_FURTHER_SUBJECTS, subjects.size()));
             subjects = new ArrayList<>(subjects.subList(0, MOST_FURTHER_SUBJECTS));
-            subjects.add(new Subject("and " + unnamed + " more", null));
+            subjects.add(new Subject("and " + unnamed + " more (" + digest + ")", null));
         }
         return Stream.concat(
                 ofOneKind.stream().limit(MOST_OF_A_KIND - 1),
                 Stream.of(new Warning(last.kind(), last.location(), last.message() + rest, subjects)));
+    }
+
+    private static String digest(List<Subject> subjects) {
+        return Hashing.combineUnordered(Lists.transform(
+                        subjects,
+                        subject -> Hashing.farmHashFingerprint64()
+                                .hashUnencodedChars(subject.name() + " in " + subject.configuration())))
+                .toString();
     }
 
     private List<Warning> unconnected(List<OpenInput> inputs) {

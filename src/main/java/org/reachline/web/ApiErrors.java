@@ -1,10 +1,24 @@
 package org.reachline.web;
 
+import static java.util.Objects.requireNonNull;
+
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.NetworkChannel;
+import java.util.concurrent.CompletionException;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.TooLargeException;
@@ -21,18 +35,50 @@ final class ApiErrors {
 
     private ApiErrors() {}
 
+    /** Javalin would give a request that runs out of memory an empty 500, or end its reply as if that were whole. */
+    static Handler guarded(Handler handler) {
+        return context -> {
+            try {
+                handler.handle(context);
+            } catch (OutOfMemoryError | StackOverflowError e) {
+                throw new CompletionException(e);
+            }
+        };
+    }
+
+    /** Answers the requests that Jetty refuses itself, such as one with a malformed path. */
+    static ErrorHandler beforeRoutes() {
+        return new ErrorHandler() {
+            @Override
+            public boolean errorPageForMethod(String method) {
+                return true;
+            }
+
+            @Override
+            protected void generateResponse(
+                    Request request, Response response, int code, String message, Throwable cause, Callback callback) {
+                response.getHeaders().put(HttpHeader.CONTENT_TYPE, Replies.JSON);
+                response.write(true, ByteBuffer.wrap(Replies.line(new Replies.Problem(message))), callback);
+            }
+        };
+    }
+
     static void reply(Exception failure, Context context) {
         Throwable cause = Completions.unwrap(failure);
+        if (cause instanceof OutOfMemoryError) {
+            LOG.warn("A request found too little heap");
+            cause = new UnavailableException("this node has too little memory for the request");
+        } else if (cause instanceof UncheckedIOException unsent && context.res().isCommitted()) {
+            cause = requireNonNull(unsent.getCause());
+        }
         HttpStatus status = status(cause);
         if (status == HttpStatus.INTERNAL_SERVER_ERROR) {
             LOG.error("A request failed", cause);
         }
         if (context.res().isCommitted()) {
-            // Only a broken connection can still tell the client that the reply is not whole.
-            ServletContextRequest.getServletContextRequest(context.req())
+            reset(ServletContextRequest.getServletContextRequest(context.req())
                     .getServletChannel()
-                    .getEndPoint()
-                    .close();
+                    .getEndPoint());
             return;
         }
         context.res().resetBuffer();
@@ -42,6 +88,20 @@ final class ApiErrors {
                         ? "the request did not arrive whole"
                         : String.valueOf(cause.getMessage());
         Replies.send(context.status(status), new Replies.Problem(message));
+    }
+
+    /** Only a broken connection can still tell the client that the reply is not whole. To HTTP/1.0, a closed one is whole. */
+    private static void reset(EndPoint connection) {
+        if (connection instanceof EndPoint.Wrapper encrypted) {
+            reset(encrypted.unwrap());
+            return;
+        }
+        try {
+            ((NetworkChannel) connection.getTransport()).setOption(StandardSocketOptions.SO_LINGER, 0);
+        } catch (IOException e) {
+            LOG.debug("The client has gone", e);
+        }
+        connection.close();
     }
 
     private static HttpStatus status(Throwable cause) {

@@ -1,6 +1,5 @@
 package org.reachline.web;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -10,16 +9,18 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.cluster.EncodedResult;
-import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
+import org.reachline.model.Model;
 import org.reachline.report.Json;
 import org.reachline.report.Timeline;
 
@@ -30,7 +31,6 @@ final class ApiRoutes {
 
     private static final String JOB = ROOT + "/jobs/{job}";
     private static final int LONGEST_WAIT_SECONDS = 60;
-    private static final Duration LONGEST_WAIT_FOR_TIMELINE = Duration.ofSeconds(10);
 
     private interface Route {
         void serve(Context context, QueryParameters parameters) throws IOException;
@@ -38,8 +38,7 @@ final class ApiRoutes {
 
     private final JobService jobs;
     private final Uploads uploads = new Uploads();
-    /** A timeline holds a whole result and a model on the heap. */
-    private final Semaphore timelines = new Semaphore(1, true);
+    private final ReplyRooms rooms = new ReplyRooms();
 
     ApiRoutes(JobService jobs) {
         this.jobs = jobs;
@@ -47,25 +46,32 @@ final class ApiRoutes {
 
     void addTo(RoutesConfig routes) {
         routes.post(ROOT + "/jobs", taking(List.of(), this::submit));
-        routes.get(ROOT + "/jobs", taking(JobQueries.PARAMETERS, this::list));
-        routes.get(JOB, taking(List.of("wait"), this::result));
+        get(routes, ROOT + "/jobs", JobQueries.PARAMETERS, this::list);
+        get(routes, JOB, List.of("wait"), this::result);
         routes.post(JOB + "/cancel", taking(List.of(), this::cancel));
-        routes.get(JOB + "/sources", taking(List.of(), (context, _) -> Replies.send(context, sources(context))));
-        routes.get(JOB + "/timeline", taking(List.of("counterexample", "finding"), this::timeline));
-        routes.get(
+        get(routes, JOB + "/sources", List.of(), this::sources);
+        get(routes, JOB + "/timeline", List.of("counterexample", "finding"), this::timeline);
+        get(
+                routes,
                 ROOT + "/status",
-                taking(
-                        List.of(),
-                        (context, _) -> Replies.send(context, jobs.status().join())));
-        routes.get(ALIVE, taking(List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT)));
-        routes.get("/metrics", taking(List.of(), this::metrics));
-        new BulkRoutes(jobs, uploads).addTo(routes);
+                List.of(),
+                (context, _) -> Replies.send(context, jobs.status().join()));
+        get(routes, ALIVE, List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT));
+        get(routes, "/metrics", List.of(), this::metrics);
+        new BulkRoutes(jobs, uploads, rooms).addTo(routes);
         routes.exception(HttpResponseException.class, ApiErrors::reply);
         routes.exception(Exception.class, ApiErrors::reply);
     }
 
+    /** Without a route of its own, Javalin answers every HEAD with 200. */
+    private static void get(RoutesConfig routes, String path, List<String> parameters, Route route) {
+        routes.get(path, taking(parameters, route));
+        routes.head(path, taking(parameters, route));
+    }
+
     private static Handler taking(List<String> parameters, Route route) {
-        return context -> route.serve(context, new QueryParameters(context.queryString(), parameters));
+        return ApiErrors.guarded(
+                context -> route.serve(context, new QueryParameters(context.queryString(), parameters)));
     }
 
     private void submit(Context context, QueryParameters none) throws IOException {
@@ -77,20 +83,28 @@ final class ApiRoutes {
     }
 
     private void list(Context context, QueryParameters parameters) throws IOException {
-        Replies.sendJobs(context, jobs, JobQueries.read(parameters));
+        JobQuery query = JobQueries.read(parameters);
+        try (ReplyRoom.Share _ = rooms.lists().reserve(ReplyRooms.PAGE_BYTES)) {
+            Replies.sendJobs(context, jobs, query);
+        }
     }
 
     private void result(Context context, QueryParameters parameters) throws IOException {
         Duration wait = Duration.ofSeconds(parameters.number("wait", 0, LONGEST_WAIT_SECONDS));
         EncodedResult result = jobs.encodedResult(job(context), wait).join();
-        if (EarlierCommands.mayHaveSent(context) && parameters.text("wait").isPresent()) {
-            EarlierCommands.requireUnderstood(result);
+        try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
+            if (EarlierCommands.mayHaveSent(context) && parameters.text("wait").isPresent()) {
+                EarlierCommands.requireUnderstood(result);
+            }
+            Replies.sendResult(context, result);
         }
-        Replies.sendResult(context, result);
     }
 
     private void cancel(Context context, QueryParameters none) throws IOException {
-        Replies.sendResult(context, jobs.cancel(job(context)).join());
+        EncodedResult result = jobs.cancel(job(context)).join();
+        try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
+            Replies.sendResult(context, result);
+        }
     }
 
     private void metrics(Context context, QueryParameters none) {
@@ -98,28 +112,39 @@ final class ApiRoutes {
                 .result(jobs.metrics().join());
     }
 
-    private void timeline(Context context, QueryParameters parameters) {
+    private void timeline(Context context, QueryParameters parameters) throws IOException {
         Optional<String> finding = parameters.text("finding");
         int index = parameters.number("counterexample", 0, Integer.MAX_VALUE);
-        if (!Uninterruptibles.tryAcquireUninterruptibly(timelines, LONGEST_WAIT_FOR_TIMELINE)) {
-            throw new UnavailableException("this node is busy with other timelines");
-        }
-        try {
-            Counterexample found = Findings.counterexamples(
-                            jobs.result(job(context), Duration.ZERO).join())
-                    .stream()
-                    .filter(one -> finding.map(Finding.of(one)::isCalled).orElse(true))
-                    .skip(index)
-                    .findFirst()
-                    .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
-            Replies.send(context, Timeline.of(ModelReader.read(sources(context)), found));
-        } finally {
-            timelines.release();
+        try (ReplyRoom.Share _ = rooms.timelines().reserve(ReplyRooms.TIMELINE_BYTES)) {
+            Counterexample found =
+                    Findings.counterexamples(jobs.encodedResult(job(context), Duration.ZERO)
+                                    .join()
+                                    .decode())
+                            .stream()
+                            .filter(one ->
+                                    finding.map(Finding.of(one)::isCalled).orElse(true))
+                            .skip(index)
+                            .findFirst()
+                            .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
+            Model model = ModelReader.read(sourcesOf(context));
+            Replies.sendLarge(context, json -> Timeline.write(model, found, json));
         }
     }
 
-    private Sources sources(Context context) {
-        return jobs.submission(job(context)).join().sources();
+    private void sources(Context context, QueryParameters none) throws IOException {
+        try (ReplyRoom.Share share = rooms.files().reserve(ReplyRooms.FILES_BYTES)) {
+            Sources sources = sourcesOf(context);
+            share.keepOnly(Stream.of(sources, sources.against())
+                    .filter(Objects::nonNull)
+                    .flatMap(model -> model.files().values().stream())
+                    .mapToLong(file -> file.length)
+                    .sum());
+            Replies.sendLarge(context, json -> json.writeObject(sources));
+        }
+    }
+
+    private Sources sourcesOf(Context context) {
+        return jobs.spec(job(context)).join().sources().unpack();
     }
 
     private static String job(Context context) {

@@ -60,6 +60,7 @@ public final class ApiServer implements AutoCloseable {
             config.http.compressionStrategy = CompressionStrategy.NONE;
             config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
             config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
+            config.jetty.modifyServer(jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes()));
             config.routes.before(new Gate(credentials, InetAddress::isLoopbackAddress));
             new ApiRoutes(jobs).addTo(config.routes);
             addPage(config.routes);

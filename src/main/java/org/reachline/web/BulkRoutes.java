@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,22 +23,36 @@ import org.reachline.store.Cbor;
 final class BulkRoutes {
     private final JobService jobs;
     private final Uploads uploads;
+    private final ReplyRooms rooms;
 
-    BulkRoutes(JobService jobs, Uploads uploads) {
+    BulkRoutes(JobService jobs, Uploads uploads, ReplyRooms rooms) {
         this.jobs = jobs;
         this.uploads = uploads;
+        this.rooms = rooms;
     }
 
     void addTo(RoutesConfig routes) {
-        routes.post(BulkMessages.JOBS, context -> reply(context, uploads.receive(context, this::submit)));
-        routes.post(BulkMessages.UPDATES, context -> {
-            JobUpdates updates = uploads.receive(context, this::watch);
-            reply(context, EarlierCommands.mayHaveSent(context) ? EarlierCommands.understood(updates) : updates);
-        });
-        routes.get(
-                BulkMessages.SOURCES + "/{job}",
-                context -> reply(
-                        context, jobs.spec(context.pathParam("job")).join().sources()));
+        routes.post(
+                BulkMessages.JOBS,
+                ApiErrors.guarded(context -> reply(context, Cbor.write(uploads.receive(context, this::submit)))));
+        routes.post(BulkMessages.UPDATES, ApiErrors.guarded(this::updates));
+        routes.get(BulkMessages.SOURCES + "/{job}", ApiErrors.guarded(this::sources));
+    }
+
+    private void updates(Context context) throws IOException {
+        JobUpdates updates = uploads.receive(context, this::watch);
+        byte[] body = Cbor.write(EarlierCommands.mayHaveSent(context) ? EarlierCommands.understood(updates) : updates);
+        try (ReplyRoom.Share _ = rooms.results().take(body.length)) {
+            reply(context, body);
+        }
+    }
+
+    private void sources(Context context) throws IOException {
+        try (ReplyRoom.Share share = rooms.files().reserve(ReplyRooms.PACKED_FILES_BYTES)) {
+            byte[] body = Cbor.write(jobs.spec(context.pathParam("job")).join().sources());
+            share.keepOnly(body.length);
+            reply(context, body);
+        }
     }
 
     /** If the cluster is unavailable for one job, the whole request fails. All of it is safe to repeat. */
@@ -74,16 +89,16 @@ final class BulkRoutes {
 
     private static <T> T read(byte[] body, Class<T> type) {
         try {
-            T value = Cbor.read(body, type);
-            checkArgument(value != null, "the request is empty");
-            return value;
+            return Cbor.read(body, type);
         } catch (UncheckedIOException e) {
             throw new IllegalArgumentException(
                     "the request is malformed, or from a later release than this cluster's", e);
         }
     }
 
-    private static void reply(Context context, Object value) {
-        context.contentType(BulkMessages.TYPE).result(Cbor.write(value));
+    /** Returns only when the body is sent, so that its room is held as long as it is. */
+    private static void reply(Context context, byte[] body) throws IOException {
+        context.contentType(BulkMessages.TYPE).res().setContentLength(body.length);
+        context.res().getOutputStream().write(body);
     }
 }

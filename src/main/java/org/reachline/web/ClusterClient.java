@@ -71,6 +71,14 @@ public final class ClusterClient implements AutoCloseable {
         return uploads.submit(job);
     }
 
+    /**
+     * Sends no further job, and waits at most this long for those on their way. Returns the ids of all jobs that this client
+     * has made or may have made.
+     */
+    public List<String> stopSubmitting(Duration wait) {
+        return uploads.stop(wait);
+    }
+
     /** Waits at most this long until one of at most {@link JobUpdates#MAX_JOBS} jobs has ended or is not known. */
     public JobUpdates updates(List<String> jobs, Duration wait, boolean withProgress) {
         byte[] body = Cbor.write(new BulkMessages.Watch(jobs, wait.toMillis(), withProgress));

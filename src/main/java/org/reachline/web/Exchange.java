@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -69,15 +70,17 @@ final class Exchange {
 
     private boolean showsLife(CompletableFuture<?> reply, Duration timeout) {
         int receivedBefore = received.size();
-        CompletableFuture<?> probe = http.sendAsync(
+        CompletableFuture<HttpResponse<Void>> probe = http.sendAsync(
                 HttpRequest.newBuilder(request, (name, _) -> name.equals(Header.AUTHORIZATION))
                         .uri(request.uri().resolve(ApiRoutes.ALIVE))
                         .GET()
                         .build(),
                 HttpResponse.BodyHandlers.discarding());
         try {
-            boolean ended = endsWithin(CompletableFuture.anyOf(reply, probe), timeout);
-            return reply.isDone() || (ended && !probe.isCompletedExceptionally()) || received.size() > receivedBefore;
+            boolean answered = endsWithin(CompletableFuture.anyOf(reply, probe), timeout)
+                    && probe.state() == Future.State.SUCCESS
+                    && !Failover.NOT_REACHED.contains(probe.resultNow().statusCode());
+            return reply.isDone() || answered || received.size() > receivedBefore;
         } finally {
             probe.cancel(true);
         }

@@ -40,6 +40,9 @@ final class Failover implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final int UNAVAILABLE = 503;
 
+    /** What a proxy answers for a member that is down or silent. */
+    static final Set<Integer> NOT_REACHED = Set.of(502, 504);
+
     private final ClusterFile cluster;
     private final Patience patience;
     private final HttpClient http;
@@ -75,6 +78,7 @@ final class Failover implements AutoCloseable {
 
     /** Sends another body from the second try on, when the first may have taken effect. */
     HttpResponse<byte[]> send(String path, byte @Nullable [] firstBody, byte @Nullable [] laterBody, Duration wait) {
+        patience.requireHope();
         byte[] body = firstBody;
         long startNanos = patience.nowNanos();
         Multiset<Peer> timeouts = HashMultiset.create();
@@ -101,7 +105,7 @@ final class Failover implements AutoCloseable {
                 body = laterBody;
             }
             if (patience.isExhausted(startNanos)) {
-                throw new UnavailableException("the cluster is unreachable: "
+                throw patience.giveUp("the cluster is unreachable: "
                         + Joiner.on("; ").withKeyValueSeparator(": ").join(causes));
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE);
@@ -132,6 +136,9 @@ final class Failover implements AutoCloseable {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
+        if (NOT_REACHED.contains(response.statusCode())) {
+            throw new IOException("its proxy answers " + response.statusCode());
+        }
         if (response.statusCode() == UNAVAILABLE) {
             patience.heard();
             throw new IOException(Replies.Problem.in(response));

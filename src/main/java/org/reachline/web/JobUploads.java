@@ -1,11 +1,16 @@
 package org.reachline.web;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobSpec;
@@ -23,6 +28,11 @@ final class JobUploads implements AutoCloseable {
     private final BlockingQueue<Pending> packed = new ArrayBlockingQueue<>(BulkMessages.MAX_JOBS);
     private final ExecutorService sender = ThreadPools.queueing("upload-", 1);
     private final JobUploader uploader;
+
+    /** The jobs that have been sent, by their ids. Guarded by this. */
+    private final Map<String, CompletableFuture<String>> sent = new LinkedHashMap<>();
+
+    private boolean stopped;
 
     JobUploads(Failover members) {
         uploader = new JobUploader(members);
@@ -44,6 +54,35 @@ final class JobUploads implements AutoCloseable {
         return job.id();
     }
 
+    /** Starts no further upload, gives the one under way this long, and returns the ids of all jobs that may exist. */
+    List<String> stop(Duration wait) {
+        Map<String, CompletableFuture<String>> jobs;
+        synchronized (this) {
+            stopped = true;
+            jobs = new LinkedHashMap<>(sent);
+        }
+        CompletableFuture.allOf(jobs.values().toArray(CompletableFuture<?>[]::new))
+                .exceptionally(_ -> null)
+                .completeOnTimeout(null, wait.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return jobs.entrySet().stream()
+                .filter(job -> !isRefused(job.getValue()))
+                .map(job -> job.getValue().exceptionally(_ -> job.getKey()).getNow(job.getKey()))
+                .toList();
+    }
+
+    private static boolean isRefused(CompletableFuture<String> job) {
+        return job.isCompletedExceptionally() && job.exceptionNow() instanceof RefusedException;
+    }
+
+    /** Notes jobs as sent, unless the uploads have stopped. */
+    private synchronized boolean maySend(List<Pending> batch) {
+        if (!stopped) {
+            batch.forEach(job -> sent.put(job.spec().id(), job.id()));
+        }
+        return !stopped;
+    }
+
     @Override
     public void close() {
         sender.shutdownNow();
@@ -57,7 +96,9 @@ final class JobUploads implements AutoCloseable {
             bytes += batch.getLast().spec().size();
         }
         try {
-            uploader.upload(batch);
+            if (maySend(batch)) {
+                uploader.upload(batch);
+            }
         } catch (RuntimeException | Error failure) {
             batch.forEach(job -> job.id().completeExceptionally(failure));
         }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,9 +20,9 @@ import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.report.Json;
 
-/** The JSON that the API answers with. Results and lists are written as they are sent, since they may be large. */
+/** The JSON that the API answers with. What may be large is written as it is sent. */
 final class Replies {
-    private static final String JSON = "application/json";
+    static final String JSON = "application/json";
 
     private static final int BYTES_PER_TURN = 64 << 10;
 
@@ -33,15 +35,40 @@ final class Replies {
     record Accepted(String job) {}
 
     static void send(Context context, Object value) {
-        context.contentType(JSON).result((Json.write(value) + "\n").getBytes(UTF_8));
+        context.contentType(JSON).result(line(value));
+    }
+
+    static byte[] line(Object value) {
+        return (Json.write(value) + "\n").getBytes(UTF_8);
+    }
+
+    /** Writes a reply of any size. */
+    interface Writer<T> {
+        void writeTo(T target) throws IOException;
     }
 
     static void sendResult(Context context, EncodedResult result) throws IOException {
-        OutputStream body = context.contentType(JSON).res().getOutputStream();
+        stream(context, body -> {
+            try (InputStream encoded = result.open()) {
+                Json.transcode(encoded, body);
+            }
+        });
+    }
+
+    static void sendLarge(Context context, Writer<JsonGenerator> writer) throws IOException {
+        stream(context, body -> {
+            try (JsonGenerator json = Json.generator(body)) {
+                writer.writeTo(json);
+            }
+        });
+    }
+
+    private static void stream(Context context, Writer<OutputStream> writer) throws IOException {
+        OutputStream body = open(context);
         TurnTakingStream inTurns = new TurnTakingStream(body, TURNS);
-        try (InputStream encoded = result.open()) {
+        try {
             OutputStream buffered = new BufferedOutputStream(inTurns, BYTES_PER_TURN);
-            Json.transcode(encoded, buffered);
+            writer.writeTo(buffered);
             buffered.flush();
         } finally {
             inTurns.finish();
@@ -49,9 +76,17 @@ final class Replies {
         body.write('\n');
     }
 
+    /** Asks for chunks, without which a reply on a connection that is to close looks whole wherever it is cut. */
+    private static OutputStream open(Context context) throws IOException {
+        if (context.protocol().equals("HTTP/1.1") && context.method().equals(HandlerType.GET)) {
+            context.header(Header.TRANSFER_ENCODING, "chunked");
+        }
+        return context.contentType(JSON).res().getOutputStream();
+    }
+
     /** Sends one {@link JobPage} that is joined from as many of the service's as the query's limit takes. */
     static void sendJobs(Context context, JobService jobs, JobQuery query) throws IOException {
-        OutputStream body = context.contentType(JSON).res().getOutputStream();
+        OutputStream body = open(context);
         try (JsonGenerator json = Json.generator(body)) {
             json.writeStartObject();
             json.writeArrayFieldStart("jobs");

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.reachline.cli.checking.OpenJobs;
@@ -11,7 +12,7 @@ import org.reachline.cli.checking.OpenJobs;
 class OpenJobsTest {
     @Test
     void theNoticeCancelsJustTheJobsThatWereSubmittedAndHaveNotEnded() {
-        try (OpenJobs jobs = new OpenJobs(Path.of("cluster.json"))) {
+        try (OpenJobs jobs = new OpenJobs(Path.of("cluster.json"), () -> List.of("ended", "running"))) {
             CompletableFuture<String> end = new CompletableFuture<>();
             jobs.track(completedFuture("ended"), completedFuture("ok"));
             jobs.track(completedFuture("running"), end);

@@ -24,6 +24,7 @@ import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.protocol.SourcePart;
 import org.reachline.language.Sources;
@@ -69,7 +70,7 @@ final class FakeJobs implements JobService {
     @Override
     public CompletableFuture<EncodedResult> encodedResult(String job, Duration wait) {
         return results.containsKey(job)
-                ? CompletableFuture.completedFuture(Packed.ofValue(results.get(job))::open)
+                ? CompletableFuture.completedFuture(new PackedResult(Packed.ofValue(results.get(job))))
                 : CompletableFuture.failedFuture(new UnknownJobException(job));
     }
 

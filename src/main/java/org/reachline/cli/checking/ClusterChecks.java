@@ -2,6 +2,7 @@ package org.reachline.cli.checking;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.reachline.web.ClusterClient;
 
 /** Checks on a cluster. Its jobs go on if this process ends first. */
 final class ClusterChecks implements Checks {
+    /** How long an interrupted command waits to learn what became of the upload under way. */
+    private static final Duration LAST_UPLOAD = Duration.ofSeconds(3);
+
     private final ClusterClient client;
     private final Submitter submitter;
     private final JobWatcher watcher;
@@ -22,7 +26,7 @@ final class ClusterChecks implements Checks {
 
     ClusterChecks(Connection connection, CheckOptions options, @Nullable Sources old) throws IOException {
         client = connection.open();
-        openJobs = new OpenJobs(connection.file());
+        openJobs = new OpenJobs(connection.file(), () -> client.stopSubmitting(LAST_UPLOAD));
         submitter = new Submitter(client, options, old);
         watcher = new JobWatcher(client);
     }

@@ -26,6 +26,10 @@ public final class ExportFile implements AutoCloseable {
         return file.isSameAs(other.file);
     }
 
+    public boolean isStandardOutput() {
+        return file.isStandardOutput();
+    }
+
     public void commit() throws IOException {
         if (stream instanceof GZIPOutputStream gzip) {
             gzip.finish();

@@ -54,6 +54,10 @@ public final class OutputFile implements AutoCloseable {
         return target.equals(other.target) || isSame(target, other.target);
     }
 
+    boolean isStandardOutput() {
+        return FileDescriptor.out.equals(standardStream);
+    }
+
     /** Whether a name is that of a file which a new one would replace, and not add to. */
     static boolean isReplaced(Path file) throws IOException {
         return Files.isRegularFile(file) && standardStream(file) == null && !isDescriptor(file);

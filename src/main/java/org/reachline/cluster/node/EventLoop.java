@@ -125,8 +125,8 @@ final class EventLoop implements Environment, AutoCloseable {
     /** A packet that cannot be read has changed nothing and is not acknowledged, so it is as good as lost on the way. */
     private static Optional<Packet> read(byte[] payload) {
         try {
-            return Optional.of(Cbor.read(payload, Packet.class));
-        } catch (UncheckedIOException | OutOfMemoryError failure) {
+            return Optional.of(Cbor.readMessage(payload, Packet.class));
+        } catch (UncheckedIOException | OutOfMemoryError | StackOverflowError failure) {
             LOG.warn("Dropped a packet that cannot be read: {}", failure.toString());
             return Optional.empty();
         }

@@ -18,6 +18,7 @@ import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
@@ -64,13 +65,13 @@ final class RemoteJobService implements JobService {
         Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
         return call(new Request.GetResult(job, now.toMillis()), now, Request.GetResult.Answer.class)
                 .thenCompose(answer -> answer.ended() || now.equals(wait)
-                        ? CompletableFuture.<EncodedResult>completedFuture(answer.result()::open)
+                        ? CompletableFuture.<EncodedResult>completedFuture(new PackedResult(answer.result()))
                         : encodedResult(job, wait.minus(now)));
     }
 
     @Override
     public CompletableFuture<EncodedResult> cancel(String job) {
-        return call(new Request.Cancel(job), Packed.class).thenApply(packed -> packed::open);
+        return call(new Request.Cancel(job), Packed.class).thenApply(PackedResult::new);
     }
 
     @Override

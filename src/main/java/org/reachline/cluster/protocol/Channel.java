@@ -44,6 +44,9 @@ public final class Channel<M extends Message> {
 
     /** Takes a frame of this session, and returns those of its messages that are next in order. */
     public <R extends Message> List<R> receive(Frame<R> frame, long nowMillis) {
+        if (frame.received() < 0 || frame.received() > acknowledged + unacknowledged.size()) {
+            return List.of(); // It acknowledges what was never sent, so it is not from the other end.
+        }
         int arrived = (int) (frame.received() - acknowledged);
         if (arrived > 0) {
             unacknowledged.subList(0, arrived).clear();

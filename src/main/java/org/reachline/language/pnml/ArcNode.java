@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.reachline.model.Location;
 
 /** An arc between two ids that are not yet resolved. */
@@ -44,10 +45,18 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
     }
 
     private static Kind kind(Element node) {
-        String type = node.label("type")
-                .or(() -> node.label("arctype"))
-                .orElse("normal")
-                .toLowerCase(Locale.ROOT);
+        List<Kind> kinds = Stream.of("type", "arctype")
+                .flatMap(label -> node.label(label).stream())
+                .map(type -> kind(node, type.toLowerCase(Locale.ROOT)))
+                .distinct()
+                .toList();
+        if (kinds.size() > 1) {
+            throw node.error(node + " has two different types");
+        }
+        return kinds.isEmpty() ? Kind.ORDINARY : kinds.getFirst();
+    }
+
+    private static Kind kind(Element node, String type) {
         return switch (type) {
             case "normal", "regular", "timed" -> Kind.ORDINARY;
             case "inhibitor", "inhibition", "tapninhibitor" -> Kind.INHIBITOR;

@@ -12,6 +12,9 @@ import org.reachline.model.Location;
 
 /** An XML element with all that it holds. Names carry no namespace prefix. */
 record Element(String name, Map<String, String> attributes, String text, List<Element> children, Location location) {
+    /** The children and attributes that hold a label's value. */
+    static final Set<String> VALUE_HOLDERS = Set.of("text", "value");
+
     String required(String attribute) {
         String value = attributes.getOrDefault(attribute, "");
         if (value.isEmpty()) {
@@ -62,9 +65,9 @@ record Element(String name, Map<String, String> attributes, String text, List<El
         List<Element> content = children.stream()
                 .filter(child -> !child.name.equals("toolspecific"))
                 .toList();
-        content.forEach(child -> Labels.require(child, Set.of("text", "value"), "<" + name + ">"));
+        content.forEach(child -> Labels.require(child, VALUE_HOLDERS, "<" + name + ">"));
         return Stream.concat(
-                Stream.of(text, attributes.getOrDefault("value", "")),
+                Stream.of(text, attributes.getOrDefault("value", ""), attributes.getOrDefault("text", "")),
                 content.stream().flatMap(Element::values));
     }
 

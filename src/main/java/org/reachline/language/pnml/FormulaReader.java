@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +28,11 @@ import org.reachline.model.Transition;
 
 /** Reads the Model Checking Contest's formulas on reachability, CTL and upper bounds, for a place/transition net. */
 public final class FormulaReader {
+    private static final Set<String> WITH_TEXT = Set.of("place", "transition", "integer-constant", "strength");
+    private static final Set<String> CONSTANTS = Set.of("true", "false", "deadlock");
+    private static final Set<String> LISTS =
+            Set.of("conjunction", "disjunction", "is-fireable", "tokens-count", "place-bound");
+
     private final Map<String, Integer> places = new HashMap<>();
     private final Map<String, Transition> transitions;
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
@@ -51,8 +57,9 @@ public final class FormulaReader {
         }
         Map<String, Property> properties = new LinkedHashMap<>();
         while (xml.nextChild()) {
-            Element element = xml.read();
+            Element element = xml.readWhole();
             Name id = name(only(element, "id"));
+            requireNothingIgnored(only(element, "formula"));
             Element formula = only(only(element, "formula"));
             Property first = properties.putIfAbsent(
                     id.text(), PropertyResolver.ownProperty(id, claim(formula), spelling(formula)));
@@ -60,10 +67,31 @@ public final class FormulaReader {
                 throw id.repeats(new Name(first.name(), first.location()));
             }
         }
+        // Reading on to the end finds a second document, and makes gzip verify its checksum.
+        xml.nextChild();
         if (properties.isEmpty()) {
             throw root.error("<property-set> has no <property>");
         }
         return List.copyOf(properties.values());
+    }
+
+    /** Refuses a formula with text, attributes or operands that its operators would not look at, or without operands. */
+    private static void requireNothingIgnored(Element element) {
+        String tag = "<" + element.name() + ">";
+        if (element.attributes().keySet().stream().anyMatch(name -> !name.startsWith("xml"))) {
+            throw element.error(tag + " has an attribute, which is not supported in a formula");
+        }
+        if (!WITH_TEXT.contains(element.name()) && !element.text().isBlank()) {
+            throw element.error(tag + " has bare text; a name belongs in <place> or <transition>");
+        }
+        if (WITH_TEXT.contains(element.name()) || CONSTANTS.contains(element.name())) {
+            if (!element.children().isEmpty()) {
+                throw element.error(tag + " takes no operand");
+            }
+        } else if (element.children().isEmpty() && LISTS.contains(element.name())) {
+            throw element.error(tag + " needs at least one operand");
+        }
+        element.children().forEach(FormulaReader::requireNothingIgnored);
     }
 
     private Claim claim(Element formula) {
@@ -103,6 +131,7 @@ public final class FormulaReader {
 
     private StateFormula quantified(boolean exists, Element path) {
         if (path.name().equals("until")) {
+            path.children().forEach(FormulaReader::requirePartOfStrongUntil);
             StateFormula through = formula(only(only(path, "before")));
             StateFormula goal = formula(only(only(path, "reach")));
             return exists ? new StateFormula.ExistsUntil(through, goal) : new StateFormula.AllUntil(through, goal);
@@ -114,6 +143,16 @@ public final class FormulaReader {
             default -> throw unsupported(path);
         };
         return operator.apply(formula(only(path)));
+    }
+
+    private static void requirePartOfStrongUntil(Element part) {
+        if (part.name().equals("strength")) {
+            if (!part.text().strip().equals("strong")) {
+                throw part.error("only a strong <until> is supported; write a weak one with <globally> or <negation>");
+            }
+        } else if (!part.name().equals("before") && !part.name().equals("reach")) {
+            throw unsupported(part);
+        }
     }
 
     private Formula enabled(Element element) {

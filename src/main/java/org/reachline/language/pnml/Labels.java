@@ -40,6 +40,26 @@ final class Labels {
     /** What speaks of markings or times without changing the net. */
     private static final Set<String> ANALYSIS = Set.of("rate", "query", "finalMarking", "finalmarkings");
 
+    /** The nodes and arcs of a net, and a net itself. */
+    private static final Set<String> PARTS = Set.of(
+            "net",
+            "place",
+            "transition",
+            "arc",
+            "referencePlace",
+            "referenceTransition",
+            "inputArc",
+            "outputArc",
+            "inhibitorArc",
+            "transportArc");
+
+    /** The labels whose values decide behaviour. */
+    private static final Set<String> VALUES = Set.of(
+            "initialMarking", "hlinitialMarking", "capacity", "inscription", "hlinscription", "arctype", "priority");
+
+    /** They are labels of a node too, but other things have a type, a weight or a text. */
+    private static final Set<String> COMMON_VALUES = Set.of("type", "weight", "timed", "text", "value");
+
     /** A font has a weight, and a line may be double. */
     private static final Set<String> STYLE = Set.of("font", "line", "fill", "stroke", "border");
 
@@ -77,6 +97,31 @@ final class Labels {
         Set<String> names = new HashSet<>(List.of(understood));
         names.add(TOOL_DATA);
         node.children().forEach(label -> require(label, names, node.toString()));
+        if (!node.text().isBlank()) {
+            throw node.error(node + " has text outside its labels, and ignoring it could change the result");
+        }
+    }
+
+    /** Refuses a piece of a net that stands where nothing is read: outside the net, or in a name or a note. */
+    static void refuseIfMisplaced(Element ignored) {
+        boolean isPart = PARTS.contains(ignored.name())
+                && (ignored.attributes().containsKey("id")
+                        || ignored.attributes().containsKey("source"));
+        if (isPart || VALUES.contains(ignored.name())) {
+            throw ignored.error((isPart ? ignored : "<" + ignored.name() + ">")
+                    + " stands outside the net, or inside a name, a note or graphics; move it, or remove it");
+        }
+    }
+
+    /** Refuses a label that has an ignored child in place of a value, since the value is then likely in that child. */
+    static void requireValueBeside(Element ignored, Element label) {
+        if ((VALUES.contains(label.name()) || COMMON_VALUES.contains(label.name()))
+                && label.text().isBlank()
+                && label.attributes().keySet().stream().noneMatch(Element.VALUE_HOLDERS::contains)
+                && label.children().stream().allMatch(child -> child.name().equals(TOOL_DATA))) {
+            throw ignored.error(
+                    "<%s> has <%s> but no value; write its value as <text>".formatted(label.name(), ignored.name()));
+        }
     }
 
     static void require(Element label, Set<String> understood, String owner) {

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
  * @param timing what the transition says of itself: "immediate", "timed" or nothing
  */
 record Rank(Set<String> priorities, Set<String> timing) {
+    private static final String IMMEDIATE = "immediate";
+
     static Rank of(Element transition, List<Setting> settings) {
         Set<String> priorities = Stream.concat(
                         transition.label("priority").stream(),
@@ -21,7 +23,7 @@ record Rank(Set<String> priorities, Set<String> timing) {
                 .filter(priority -> !priority.matches("0*(\\.0*)?"))
                 .collect(Collectors.toSet());
         Set<String> timing = Stream.concat(
-                        transition.label("timed").stream().map(timed -> timing(Boolean.parseBoolean(timed))),
+                        transition.label("timed").stream().map(Rank::timing),
                         settings.stream().flatMap(Rank::timing))
                 .collect(Collectors.toSet());
         return new Rank(priorities, timing);
@@ -39,18 +41,25 @@ record Rank(Set<String> priorities, Set<String> timing) {
     }
 
     private static Stream<String> timing(Setting setting) {
-        boolean yes = setting.value().equals("true");
         return switch (setting.key()) {
-            case "timed", "istimed" -> Stream.of(timing(yes));
-            case "immediate", "isimmediate" -> yes ? Stream.of(timing(false)) : Stream.empty();
+            case "timed", "istimed" -> Stream.of(timing(setting.value()));
+            case "immediate", "isimmediate" -> isNo(setting.value()) ? Stream.empty() : Stream.of(IMMEDIATE);
             case String key
             when key.matches(".*(type|kind|distribution|timing)")
-                    && setting.value().matches("imm(ediate)?") -> Stream.of(timing(false));
+                    && setting.value().matches("imm(ediate)?") -> Stream.of(IMMEDIATE);
             default -> Stream.empty();
         };
     }
 
-    private static String timing(boolean timed) {
-        return timed ? "timed" : "immediate";
+    /** A word that is neither yes nor no agrees only with itself. */
+    private static String timing(String timed) {
+        if (isNo(timed)) {
+            return IMMEDIATE;
+        }
+        return timed.matches("(?i)true|yes|on|1") ? "timed" : timed;
+    }
+
+    private static boolean isNo(String value) {
+        return value.matches("(?i)|false|no|off|0");
     }
 }

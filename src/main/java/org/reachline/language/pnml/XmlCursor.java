@@ -134,9 +134,30 @@ final class XmlCursor {
         return read(new LimitedTotal(Limit.XML_NODE), false);
     }
 
-    private Element read(LimitedTotal size, boolean inToolData) throws XMLStreamException {
+    /** Reads the element just entered to its end, and leaves nothing out. */
+    Element readWhole() throws XMLStreamException {
+        return readWhole(new LimitedTotal(Limit.XML_NODE));
+    }
+
+    private Element readWhole(LimitedTotal size) throws XMLStreamException {
+        Element start = start(size);
+        StringBuilder text = new StringBuilder();
+        List<Element> children = new ArrayList<>();
+        while (nextChild(text, size)) {
+            children.add(readWhole(size));
+        }
+        return new Element(start.name(), start.attributes(), text.toString(), children, start.location());
+    }
+
+    private Element start(LimitedTotal size) {
         Element start = start();
         size.spend(start.words().mapToLong(word -> word.length() + 1L).sum(), start.location());
+        return start;
+    }
+
+    private Element read(LimitedTotal size, boolean inToolData) throws XMLStreamException {
+        Element start = start(size);
+        Element note = null;
         boolean isToolData = inToolData || start.name().equals(Labels.TOOL_DATA);
         StringBuilder text = new StringBuilder();
         List<Element> children = new ArrayList<>();
@@ -144,12 +165,17 @@ final class XmlCursor {
             if (isToolData && Labels.isIgnoredInToolData(start.name(), name())) {
                 skip();
             } else if (!isToolData && Labels.isCosmetic(name())) {
+                note = name().equals("graphics") ? note : start();
                 seekToolData(() -> children.add(read(size, true)));
             } else {
                 children.add(read(size, isToolData));
             }
         }
-        return new Element(start.name(), start.attributes(), text.toString(), children, start.location());
+        Element element = new Element(start.name(), start.attributes(), text.toString(), children, start.location());
+        if (note != null) {
+            Labels.requireValueBeside(note, element);
+        }
+        return element;
     }
 
     /** Moves to the end of the element just entered. At each tool's data in it, the reader takes over for that. */
@@ -159,6 +185,7 @@ final class XmlCursor {
         } else if (Labels.isAnalysis(name())) {
             skip();
         } else {
+            Labels.refuseIfMisplaced(start());
             while (nextChild()) {
                 seekToolData(toolData);
             }

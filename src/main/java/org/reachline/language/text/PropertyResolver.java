@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,8 @@ import org.reachline.model.Transition;
 
 /** Resolves the names in properties and queries, in every configuration of a flat model. Not thread-safe. */
 public final class PropertyResolver {
+    private static final int AMBIGUOUS = -1;
+
     private final List<Configuration> configurations;
     private final Constants constants;
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
@@ -151,6 +154,11 @@ public final class PropertyResolver {
             if (!(operand instanceof Reference path) || isConstant(path)) {
                 constant += Constants.evaluate(operand, constants::value);
             } else if (own.containsKey(path.text())) {
+                if (own.get(path.text()) == AMBIGUOUS) {
+                    throw path.first()
+                            .error("several places are called '%s', and differ only in how its accents are encoded"
+                                    .formatted(path.text()));
+                }
                 summed.add(own.get(path.text()));
             }
         }
@@ -166,7 +174,7 @@ public final class PropertyResolver {
         List<List<Integer>> fired = new ArrayList<>();
         for (Configuration net : configurations) {
             fired.add(IntStream.range(0, net.transitions().size())
-                    .filter(index -> (net.transitions().get(index).name() + ".").startsWith(prefix))
+                    .filter(index -> (composed(net.transitions().get(index).name()) + ".").startsWith(prefix))
                     .boxed()
                     .toList());
             budget.spend(1 + fired.getLast().size() + net.transitions().size() / 64, path.location());
@@ -201,9 +209,16 @@ public final class PropertyResolver {
         List<Map<String, Integer>> all = new ArrayList<>();
         for (Configuration net : configurations) {
             Map<String, Integer> indexes = new LinkedHashMap<>();
-            net.places().forEach(place -> indexes.put(place.name(), indexes.size()));
+            for (int index = 0; index < net.places().size(); index++) {
+                indexes.merge(composed(net.places().get(index).name()), index, (_, _) -> AMBIGUOUS);
+            }
             all.add(indexes);
         }
         return all;
+    }
+
+    /** The names in a formula are in NFC, while the ids of a PNML net are as its file has them. */
+    private static String composed(String name) {
+        return Normalizer.normalize(name, Normalizer.Form.NFC);
     }
 }

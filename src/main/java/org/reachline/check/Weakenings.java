@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
@@ -41,26 +42,27 @@ final class Weakenings {
         this.revised = revised;
     }
 
-    /** Only the configurations that the old model enters count. A model without a verdict may enter any. */
+    /**
+     * Invariants count in the configurations that the revision enters, and a model without a verdict may enter any. Rules
+     * count in all that are not told as lost, since some are about not being entered.
+     */
     static Weakenings between(ParsedModel old, Result oldResult, ParsedModel revised, Result result) {
         Weakenings weakenings = new Weakenings(old, revised);
         Map<String, Configuration> nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
         Set<String> oldEntered = mayEnter(old, oldResult);
         Set<String> entered = mayEnter(revised, result);
         for (Configuration before : old.model().configurations()) {
-            if (oldEntered.contains(before.name())) {
-                if (entered.contains(before.name())) {
-                    weakenings.compareInvariants(before, requireNonNull(nets.get(before.name())));
-                    weakenings.compareRules(before.name());
-                } else {
-                    weakenings.found.put(
-                            oldResult instanceof Result.Complete
-                                    ? "nothing is checked any more"
-                                    : "nothing is checked, unlike perhaps before,",
-                            before.name());
-                }
+            if (entered.contains(before.name())) {
+                weakenings.compareInvariants(before, requireNonNull(nets.get(before.name())));
+            } else if (oldEntered.contains(before.name())) {
+                weakenings.found.put(
+                        oldResult instanceof Result.Complete
+                                ? "nothing is checked any more"
+                                : "nothing is checked, unlike perhaps before,",
+                        before.name());
             }
         }
+        Sets.difference(nets.keySet(), Sets.difference(oldEntered, entered)).forEach(weakenings::compareRules);
         return weakenings;
     }
 

@@ -21,6 +21,7 @@ import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.store.Cbor;
 
 /**
@@ -71,7 +72,7 @@ final class EarlierCommands {
     static JobUpdates understood(JobUpdates updates) {
         Map<String, Packed> ended = new HashMap<>(updates.ended());
         ended.replaceAll((job, result) -> {
-            Gist gist = gist(result::open);
+            Gist gist = gist(new PackedResult(result));
             return gist.undecided().isEmpty()
                     ? result
                     : Packed.ofValue(new Result.Unanswered(gist.model(), job, Status.REFUSED, UPGRADE));

@@ -340,6 +340,31 @@ final class ComparisonTest {
                 .withFormulas(new Sources("f.xml", Map.of("f.xml", formulas.getBytes(StandardCharsets.UTF_8))));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '' | configuration B { instance m : Jam } switch go : A -> B allow deadlock in B | deadlock is now allowed in B
+            '' | configuration B { instance m : Belt } allow never_entered in B | never_entered is now allowed in B
+            configuration B { instance m : Belt invariant stays : m.a } | configuration B { instance m : Belt } switch go : A -> B | invariant stays is gone in B
+            """)
+    void lessIsCheckedAlsoInAConfigurationThatTheOldModelDoesNotEnter(String old, String revised, String line)
+            throws IOException {
+        String base = PARTS + "configuration A { instance m : Belt } ";
+
+        assertThat(compare(base + old, base + revised).weakened()).containsExactly(line);
+    }
+
+    @Test
+    void aDeniedWarningThatTakesThePlaceOfAnotherIsNewAlsoAmongThousands() throws IOException {
+        String text = PARTS + "module Cell { place never\n"
+                + IntStream.range(0, 5_100)
+                        .mapToObj(index -> "transition idle" + index + " : never -> never\n")
+                        .collect(Collectors.joining())
+                + "} configuration A { instance m : Belt  instance c : Cell } deny never_fires";
+
+        assertThat(compare(text, text).fresh()).isEmpty();
+        assertThat(compare(text, text.replace("idle5099", "other")).fresh()).hasSize(1);
+    }
+
     private Against compare(String old, String revised, String... options) throws IOException {
         return check(old, revised, ObjectArrays.concat("--json", options))
                 .results()

@@ -102,6 +102,15 @@ class OutputFilesTest {
                 .contains("need a file each");
     }
 
+    @Test
+    void standardOutputCannotTakeBothAGraphAndJson() throws IOException {
+        Path model = write("m.tnces", Models.PUSHER);
+
+        assertThat(local("export", model, "--json", "-o", "-").expect(2).err()).contains("--json prints");
+        local("export", model, "--json", "-o", folder.resolve("g.aut"), "--markings", "/dev/stdout")
+                .expect(2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"\\n", "\\r\\n", "\\u0000", "\\u20ac"})
     void aSecretThatNoHeaderCanHoldIsRefusedUnseen(String ending) throws IOException {

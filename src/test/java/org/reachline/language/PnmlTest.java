@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Model;
 import org.reachline.task.Share;
@@ -32,6 +33,10 @@ class PnmlTest {
     /** Each line is what a net holds beside a place with four tokens and a transition, then its states and edges. */
     static Stream<Arguments> nets() {
         return table("""
+                <arc source='a' target='t'><inscription text='2'/></arc> | 3/2
+                <arc source='a' target='t'><inscription><text>2</text><comment>two</comment></inscription></arc> | 3/2
+                <arc source='a' target='t'><inscription><graphics/></inscription></arc> | 5/4
+                <arc source='a' target='t' type='test'><arctype><text>read</text></arctype></arc> | 1/1
                 <name><text>lone transition</text></name> | 1/1
                 <arc source='a' target='t'><name><text>2</text></name></arc> | 5/4
                 <arc source='a' target='t'/><arc source='a' target='t'/> | 3/2
@@ -118,6 +123,12 @@ class PnmlTest {
                 <transition id='u'><type><text>XOR</text></type></transition> | <type>
                 <referencePlace id='r' ref='r'/><arc source='r' target='t'/> | cycle
                 <page id='t'><net/></page> | subprocess
+                <arc source='a' target='t' type='normal'><arctype><text>inhibitor</text></arctype></arc> | two different types
+                <arc source='a' target='t'><inscription><label>2</label></inscription></arc> | no value
+                <arc source='a' target='t'>2</arc> | text outside its labels
+                <name><arc source='a' target='t'/></name> | stands outside the net
+                <place id='b'><graphics><initialMarking>1</initialMarking></graphics></place> | stands outside the net
+                </net><page id='late'><transition id='u'/></page><net> | stands outside the net
                 </net><net id='second'> | more than one net
                 <place id='b'> | cannot read the XML
                 """);
@@ -148,6 +159,17 @@ class PnmlTest {
         assertThat(counts(model)).isEqualTo("2/1");
         assertThat(model.configurations().getFirst().places().getFirst().name()).isEqualTo("größe");
         assertThat(ModelReader.read(Models.sources(Gzip.pack(bytes)))).isEqualTo(model);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<transition id='t' timed='1'/><transition id='u' timed='0'/>",
+                "<transition id='t'><timed>yes</timed></transition><transition id='u'><timed>no</timed></transition>",
+                "<transition id='t' immediate='1'/><transition id='u' immediate='0'/>"
+            })
+    void timedAndImmediateTransitionsAreToldApartInAnySpelling(String transitions) {
+        assertThatThrownBy(() -> Models.parse(document(transitions))).hasMessageContaining("mixes timed and immediate");
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import io.javalin.Javalin;
+import io.javalin.http.Handler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +24,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.JobQuery;
@@ -181,6 +185,64 @@ class ClusterClientTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {502, 504})
+    void passesOverAMemberThatItsProxyDoesNotReach(int status) throws IOException {
+        Javalin proxy = proxy(context -> context.status(status));
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, proxy.port(), serve(new FakeJobs()))) {
+            assertThat(client.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
+        } finally {
+            proxy.stop();
+        }
+    }
+
+    @Test
+    void callsThatFollowOneThatGaveUpDoNotWaitAgainAndLaterOnesDo() {
+        AtomicLong clock = new AtomicLong();
+        AtomicLong requests = new AtomicLong();
+        Javalin proxy = proxy(context -> {
+            if (!context.path().equals(ApiRoutes.ALIVE)) {
+                requests.incrementAndGet();
+                clock.addAndGet(Duration.ofMinutes(1).toNanos());
+            }
+            context.status(504);
+        });
+        try (ClusterClient client = client(CREDENTIALS, clock::get, proxy.port())) {
+            for (int call = 0; call < 5; call++) {
+                assertThatThrownBy(client::status).isInstanceOf(UnavailableException.class);
+            }
+            assertThat(requests).hasValue(1);
+
+            clock.addAndGet(Duration.ofMinutes(1).toNanos());
+            assertThatThrownBy(client::status).isInstanceOf(UnavailableException.class);
+            assertThat(requests).hasValue(2);
+        } finally {
+            proxy.stop();
+        }
+    }
+
+    @Test
+    void aClientThatStopsNamesTheJobOnItsWayAndNoneThatWasNotSent() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<String> reply = new CompletableFuture<>();
+        jobs.acknowledge = _ -> {
+            arrived.complete(null);
+            return reply;
+        };
+        try (ClusterClient client = client(CREDENTIALS, System::nanoTime, serve(jobs))) {
+            JobSpec first = JobSpec.of(SUBMISSION);
+            CompletableFuture<String> id = client.submit(first);
+            arrived.join();
+            var _ = client.submit(JobSpec.of(revision(1)));
+
+            assertThat(client.stopSubmitting(Duration.ZERO)).containsExactly(first.id());
+            reply.complete(first.id());
+            id.join();
+            assertThat(client.stopSubmitting(Duration.ofSeconds(30))).containsExactly(first.id());
+        }
+    }
+
     @Test
     void waitsForAReplyThatTakesLongOnAMemberThatIsAlive() throws IOException {
         List<FakeJobs> members = List.of(new FakeJobs(), new FakeJobs(), new FakeJobs());
@@ -225,6 +287,14 @@ class ClusterClientTest {
     private int serve(FakeJobs jobs) throws IOException {
         servers.add(new ApiServer(jobs, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0)));
         return servers.getLast().port();
+    }
+
+    private static Javalin proxy(Handler answer) {
+        return Javalin.create(config -> {
+                    config.routes.get("/*", answer);
+                    config.routes.post("/*", answer);
+                })
+                .start("127.0.0.1", 0);
     }
 
     private static ServerSocket listen() throws IOException {

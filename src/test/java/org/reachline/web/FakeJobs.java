@@ -46,6 +46,8 @@ final class FakeJobs implements JobService {
     /** Decides the reply to a submission that has already been recorded. */
     volatile Function<String, CompletableFuture<String>> acknowledge = CompletableFuture::completedFuture;
 
+    volatile Runnable beforeSpec = () -> {};
+
     @Override
     public synchronized CompletableFuture<String> submit(JobSpec job) {
         receivedBytes += job.size();
@@ -135,6 +137,7 @@ final class FakeJobs implements JobService {
 
     @Override
     public CompletableFuture<JobSpec> spec(String job) {
+        beforeSpec.run();
         return CompletableFuture.completedFuture(JobSpec.of(submissions.get(job)));
     }
 

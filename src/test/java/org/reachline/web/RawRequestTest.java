@@ -54,6 +54,13 @@ class RawRequestTest {
         assertThat(get("/api/v1/jobs?own%zzer=bob", "Accept: */*")).startsWith("HTTP/1.1 400");
     }
 
+    @Test
+    void aMalformedPathGetsItsCauseAsJson() throws IOException {
+        assertThat(get("/api/v1/jobs/%zz", "Accept: */*"))
+                .startsWith("HTTP/1.1 400")
+                .contains("application/json", "{\"error\":\"");
+    }
+
     private String get(String target, String header) throws IOException {
         jobs.results.put("waiting", new Result.Pending("m", "waiting", Status.QUEUED, Progress.NONE));
         try (ApiServer server = new ApiServer(jobs, CREDENTIALS, new InetSocketAddress(HOST, 0))) {

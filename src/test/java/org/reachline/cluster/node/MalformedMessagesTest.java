@@ -1,0 +1,94 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.protocol.Channel;
+import org.reachline.cluster.protocol.Frame;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.store.Cbor;
+import org.reachline.transport.NettyTransport;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+
+/** A message that is null, or lacks its parts, costs a node nothing. */
+@Timeout(120)
+class MalformedMessagesTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    @Test
+    void aNodeOutlivesAnEmptyMessageOfEveryKindOnEveryTopic(@TempDir Path data) throws Exception {
+        Peer peer = peer("node");
+        Peer sender = peer("sender");
+        ClusterFile cluster = ClusterFile.create(List.of(peer));
+        Node.formCatalog(cluster, data);
+        try (Node node =
+                        Node.start(new NodeConfig(cluster, peer, peer.host(), data, 1, 256 << 20, Duration.ofDays(1)));
+                NettyTransport transport = new NettyTransport(
+                        sender, new InetSocketAddress(sender.host(), sender.port()), cluster.credentials())) {
+            awaitService(node);
+            for (Topic topic : Topic.values()) {
+                for (byte[] message : emptyMessages()) {
+                    transport.send(peer, topic, message).join();
+                    transport
+                            .call(peer, topic, message, PATIENCE)
+                            .exceptionally(_ -> message)
+                            .join();
+                }
+            }
+
+            awaitService(node);
+            assertThat(node.jobs().metrics().join()).contains("reachline_nodes 1.0");
+        }
+    }
+
+    @Test
+    void aFrameThatAcknowledgesWhatWasNeverSentIsDropped() {
+        Frame<Order> frame = new Frame<>(1, 7, 0, List.of(new Order.DropJob("j")));
+
+        assertThat(new Channel<Report>(1).receive(frame, 0)).isEmpty();
+    }
+
+    private static List<byte[]> emptyMessages() throws ClassNotFoundException {
+        List<byte[]> messages = new ArrayList<>(List.of(new byte[] {(byte) 0xf6}, Cbor.write(Map.of()), new byte[0]));
+        for (Class<?> family : List.of(
+                Packet.class,
+                Request.class,
+                Class.forName("org.reachline.store.StoreRequest"),
+                org.reachline.catalog.protocol.Request.class)) {
+            for (Class<?> kind : family.getPermittedSubclasses()) {
+                messages.add(Cbor.write(Map.of("@type", kind.getSimpleName())));
+            }
+        }
+        return messages;
+    }
+
+    private static void awaitService(Node node) throws InterruptedException {
+        while (!node.jobs()
+                .status()
+                .handle((status, _) -> status != null && status.nodes().size() == 1)
+                .join()) {
+            Thread.sleep(50);
+        }
+    }
+
+    private static Peer peer(String name) throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Peer(name, "127.0.0.1", free.getLocalPort(), "here");
+        }
+    }
+}

@@ -40,7 +40,7 @@ final class RequestServer {
         CompletableFuture<?> value = overloaded
                 ? CompletableFuture.failedFuture(new UnavailableException("the leader is overloaded"))
                 : CompletableFuture.completedFuture(payload)
-                        .thenComposeAsync(bytes -> answer(Cbor.read(bytes, Request.class)), loop);
+                        .thenComposeAsync(bytes -> answer(Cbor.readMessage(bytes, Request.class)), loop);
         return value.thenApply(Response::of).exceptionally(Response::ofFailure).thenApply(response -> {
             open.decrementAndGet();
             return Cbor.write(response);

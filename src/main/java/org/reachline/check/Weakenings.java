@@ -2,11 +2,11 @@ package org.reachline.check;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

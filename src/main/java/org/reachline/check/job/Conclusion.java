@@ -1,5 +1,8 @@
 package org.reachline.check.job;
 
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -37,7 +40,9 @@ final class Conclusion {
     private final BuiltInProperties properties;
     private final Agenda agenda;
     private final List<PartAnswer> answers;
-    private final PartCycles sampledCycles;
+    /** They are sought first, so that the result can be given in the little time that a job has past its limit. */
+private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
+
     private final OpenFaults faults;
     private final List<Witness> reported = new ArrayList<>();
     private final List<Doubt> doubts = new ArrayList<>();
@@ -49,7 +54,7 @@ final class Conclusion {
         this.properties = properties;
         this.agenda = agenda;
         this.answers = answers;
-        sampledCycles = PartCycles.of(answers);
+        
         faults = new OpenFaults(parsed, agenda.traces());
         dropped = agenda.whyClaimsAreDropped()
                 .map(_ -> new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim)))
@@ -64,9 +69,20 @@ final class Conclusion {
         reported.addAll(timeLocks.witnesses());
         timeLocks.undecided().forEach(index -> doubts.add(new Doubt(Allowance.NO_TIME_LOCK, index)));
 
+        sampleCycles();
+    }
+
+    private void sampleCycles() {
+        FindingRules rules = parsed.findingRules();
+        PartCycles sample = PartCycles.of(answers);
         answers.forEach(answer -> new TreeMap<>(answer.shares()).forEach((index, share) -> {
-            if (deniesCycles(index, share) && !sampledCycles.settles(index)) {
-                doubts.add(new Doubt(Allowance.ZERO_TIME_CYCLE, index));
+            if (share.states().signum() > 0
+                    && !rules.allows(Allowance.ZERO_TIME_CYCLE, parsed.model().configurations().get(index).name())
+                    && ZeroTimeCycles.dependOnStates(parsed.model(), index, share)) {
+                sample.cycleIn(index).ifPresent(cycle -> sampledCycles.put(index, cycle));
+                if (rules.denied().contains(Allowance.ZERO_TIME_CYCLE) && !sample.settles(index)) {
+                    doubts.add(new Doubt(Allowance.ZERO_TIME_CYCLE, index));
+                }
             }
         }));
     }
@@ -100,7 +116,7 @@ final class Conclusion {
                         cause + "; remove the property to pass without it"));
             }
         });
-        CycleSample cycles = index -> faults.cycleIn(index).or(() -> sampledCycles.cycleIn(index));
+        CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));
         return new Verdicts(parsed, answers, agenda.counterexamples(found), own)
                 .result(
                         label,
@@ -111,14 +127,5 @@ final class Conclusion {
                         undecided);
     }
 
-    /** Whether a configuration has a cycle or not decides the exit code, and the net's structure does not tell. */
-    private boolean deniesCycles(int index, Share share) {
-        FindingRules rules = parsed.findingRules();
-        return rules.denied().contains(Allowance.ZERO_TIME_CYCLE)
-                && !rules.allows(
-                        Allowance.ZERO_TIME_CYCLE,
-                        parsed.model().configurations().get(index).name())
-                && share.states().signum() > 0
-                && ZeroTimeCycles.dependOnStates(parsed.model(), index, share);
-    }
+    
 }

@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import org.reachline.concurrent.Interruption;
+import org.reachline.warning.Warning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -117,6 +119,20 @@ final class ConclusionTest {
                 .singleElement()
                 .asString()
                 .contains("out of memory", "allow zero_time_cycle in A");
+    }
+
+    @Test
+    void theResultNeedsNoSearchOnceTheJobIsOutOfTime() {
+        Conclusion conclusion = concluded("""
+                module M { place a = 1, b, timer = 1  transition ring : timer[9, inf] -> timer
+                  transition go : a -> b when timer  transition back : b -> a when timer }
+                configuration A { instance m : M }
+                allow no_time_lock
+                """);
+
+        Result.Complete result = Interruption.call(() -> true, () -> conclusion.result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE));
+
+        assertThat(result.warnings()).extracting(Warning::kind).contains(Warning.Kind.ZERO_TIME_CYCLE);
     }
 
     @Test

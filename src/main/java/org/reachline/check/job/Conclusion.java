@@ -1,13 +1,13 @@
 package org.reachline.check.job;
 
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,6 @@ import org.reachline.language.text.Allowance;
 import org.reachline.language.text.FindingRules;
 import org.reachline.model.Property;
 import org.reachline.property.ReachableSets;
-import org.reachline.task.Share;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
@@ -41,7 +40,7 @@ final class Conclusion {
     private final Agenda agenda;
     private final List<PartAnswer> answers;
     /** They are sought first, so that the result can be given in the little time that a job has past its limit. */
-private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
+    private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
 
     private final OpenFaults faults;
     private final List<Witness> reported = new ArrayList<>();
@@ -54,7 +53,7 @@ private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
         this.properties = properties;
         this.agenda = agenda;
         this.answers = answers;
-        
+
         faults = new OpenFaults(parsed, agenda.traces());
         dropped = agenda.whyClaimsAreDropped()
                 .map(_ -> new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim)))
@@ -77,7 +76,9 @@ private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
         PartCycles sample = PartCycles.of(answers);
         answers.forEach(answer -> new TreeMap<>(answer.shares()).forEach((index, share) -> {
             if (share.states().signum() > 0
-                    && !rules.allows(Allowance.ZERO_TIME_CYCLE, parsed.model().configurations().get(index).name())
+                    && !rules.allows(
+                            Allowance.ZERO_TIME_CYCLE,
+                            parsed.model().configurations().get(index).name())
                     && ZeroTimeCycles.dependOnStates(parsed.model(), index, share)) {
                 sample.cycleIn(index).ifPresent(cycle -> sampledCycles.put(index, cycle));
                 if (rules.denied().contains(Allowance.ZERO_TIME_CYCLE) && !sample.settles(index)) {
@@ -126,6 +127,4 @@ private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
                         List.copyOf(faults.remaining().keySet()),
                         undecided);
     }
-
-    
 }

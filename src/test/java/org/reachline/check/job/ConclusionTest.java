@@ -1,7 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.concurrent.Interruption;
-import org.reachline.warning.Warning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -26,6 +24,7 @@ import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Source;
 import org.reachline.check.local.LocalChecker;
 import org.reachline.compose.Composer;
+import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.StandstillSearch;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
@@ -39,6 +38,7 @@ import org.reachline.task.Witness;
 import org.reachline.task.Work;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.warning.Warning;
 
 /** What a job decides after its count, and what it keeps where it cannot. */
 final class ConclusionTest {
@@ -130,7 +130,8 @@ final class ConclusionTest {
                 allow no_time_lock
                 """);
 
-        Result.Complete result = Interruption.call(() -> true, () -> conclusion.result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE));
+        Result.Complete result = Interruption.call(
+                () -> true, () -> conclusion.result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE));
 
         assertThat(result.warnings()).extracting(Warning::kind).contains(Warning.Kind.ZERO_TIME_CYCLE);
     }

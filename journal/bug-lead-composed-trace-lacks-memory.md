@@ -9,4 +9,5 @@ Case `lead-composed-trace-lacks-memory`. Found by the fixer, a model, while it l
 - **Test:** `TracingMemoryTest`, and `MethodRaceTest.aCompositionThatLacksMemoryForItsPathsAnswersOnlyIfExplorationFails`.
 - **Cost:** a second composition, only where the first used to fail.
 - **Left:** the rings of a trace that must stay within a set have no limit on their time. Twelve counters of 400 had no result after 40 s, though the verdict was known at once.
+  `TracingMemoryTest` shows it, as expected to fail.
 - **Tried on the way:** giving up the rings once memory is half used would leave out traces that fit today. Judging all claims before any trace would compute each failing one twice.

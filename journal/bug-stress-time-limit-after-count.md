@@ -6,6 +6,7 @@ Case `stress-time-limit-after-count`. Found by the tester `stress`, a model.
 - **Cause:** Each ran the line on for its likely cause, even from the same state. Neither that nor the replays could be interrupted.
 - **Fix:** `Jams` runs the line once for each state, within one budget for the result. A second past the limit, replays and hints are interrupted: the verdicts stand, and the
   remaining traces are left out. A job that gives up has a second each for its last search and its last replays.
-- **Test:** `OwnPropertiesInterruptionTest`, and `ExtremeModelsTest.eachOfManyFailuresNamesItsLikelyCause`.
+- **Test:** `OwnPropertiesInterruptionTest`, `InterruptionTest.anInterruptionOfTheReplaysCostsOnlyTheTraces`, and `ExtremeModelsTest.eachOfManyFailuresNamesItsLikelyCause`.
 - **Cost:** Past some thousand failures in a large net, the later ones name no likely cause. With thousands of wide traces, a job that gives up can end about 2 s later than
   the manual says.
+- **Tried on the way:** at first the warnings, which come after the replays, were interrupted too, and the job then failed. They are now shielded.

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,7 @@ final class SymbolicTask {
     final List<Mode> modes = new ArrayList<>();
     final List<Passage> passages = new ArrayList<>();
 
+    private final List<List<Integer>> switchesBySource;
     private int openTracings;
 
     SymbolicTask(Task task, List<LevelLayout> layouts, Forest forest) {
@@ -47,7 +49,7 @@ final class SymbolicTask {
         entries = task.entries();
         seeksStandstill = task.seeksStandstill();
         model = task.model();
-        List<List<Integer>> switchesBySource = model.switchesBySource();
+        switchesBySource = model.switchesBySource();
         for (LevelLayout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());
             FormulaFilters filters = new FormulaFilters(layout, relations);
@@ -94,9 +96,7 @@ final class SymbolicTask {
     }
 
     List<Passage> leaving(Mode mode) {
-        return passages.stream()
-                .filter(passage -> passage.source() == mode.index())
-                .toList();
+        return Lists.transform(switchesBySource.get(mode.index()), passages::get);
     }
 
     /** Returns the declared state of a configuration that the task starts in, and the empty set for any other. */

@@ -3,17 +3,25 @@ package org.reachline.compose;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.State;
 
 /** A set of moments in every configuration of a task. It stays valid until it is closed, however the forest is tidied. */
 final class TaskSet implements AutoCloseable {
+    /** A model can have thousands of configurations, and a path a set for each of its moves. */
+    private static final long BYTES_PER_ROOT = 80;
+
     private final SymbolicTask task;
     private final List<Forest.Root> roots;
+    private long bytes;
 
     /** {@code part} must not tidy the forest. */
     TaskSet(SymbolicTask task, ToIntFunction<Mode> part) {
         this.task = task;
+        Interruption.poll();
         roots = task.holdEach(part);
+        bytes = BYTES_PER_ROOT * roots.size();
+        task.forest.meter.allocate(bytes);
     }
 
     int in(Mode mode) {
@@ -51,5 +59,7 @@ final class TaskSet implements AutoCloseable {
     @Override
     public void close() {
         roots.forEach(Forest.Root::close);
+        task.forest.meter.free(bytes);
+        bytes = 0;
     }
 }

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.shard.Sighting;
@@ -147,7 +148,10 @@ final class SearchOrder {
         byDistance.clear();
         byNovelty.clear();
         novelty.forget();
-        forEachPending(marking -> addGuided(marking, markings.key(marking), null));
+        forEachPending(marking -> {
+            Interruption.poll();
+            addGuided(marking, markings.key(marking), null);
+        });
     }
 
     /** A turn goes through all markings, so it waits until some part of that work has been done since the last. */

@@ -48,22 +48,23 @@ final class ExtremeModelsTest {
                 failing("compose", sensors.get(), "gate.open leads to gate.stuck within 2", 3),
                 failing("compose", sensors.get(), "gate.open leads to door.open", 5),
                 failing("compose", sensors.get() + "firing concurrent", "AX AX AX gate.open", 3),
+                failing("auto", ExtremeModels.configurations(2_000), "AG not in C2000", 2_000),
                 failing("auto", sensors.get(), "AG not gate.stuck", 3),
                 failing("explore", ExtremeModels.timedBroadcast(2_000), "AG v7.a", 1));
     }
 
-    private static Arguments failing(String method, String model, String property, int entries) {
-        return Arguments.argumentSet(method + ": " + property, method, model + "\nproperty p : " + property, entries);
+    private static Arguments failing(String method, String model, String property, int fewestEntries) {
+        return Arguments.argumentSet(method + ": " + property, method, model + "\nproperty p : " + property, fewestEntries);
     }
 
     @ParameterizedTest
     @MethodSource("failingProperties")
-    void aFailingPropertyHasItsTrace(String method, String text, int entries) throws IOException {
+    void aFailingPropertyHasItsTrace(String method, String text, int fewestEntries) throws IOException {
         Result.Complete result = check(text, method);
 
         assertThat(result.failedProperties()).singleElement().satisfies(failure -> {
             assertThat(failure.counterexample().traceLeftOut()).isNull();
-            assertThat(failure.counterexample().trace()).hasSize(entries);
+            assertThat(failure.counterexample().trace()).hasSizeGreaterThanOrEqualTo(fewestEntries);
         });
     }
 

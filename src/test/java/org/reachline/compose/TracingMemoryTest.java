@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
@@ -19,25 +22,43 @@ import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 
 final class TracingMemoryTest {
-    /** The states at each distance from the goal take far more room than all states together. */
     @Test
     void aTraceThatLacksMemoryCostsNeitherTheCountsNorAnyVerdict() {
-        ParsedModel parsed =
-                ModelReader.parse(Models.sources("""
-                module Counter { place left = 160, done  transition count : left -> done }
-                configuration Grid { %s }
-                property far : not E[ c0.left U not (c1.left or c2.left or c3.left) ]
-                property ends : EF c0.done
-                """.formatted(ExtremeModels.repeat(4, "instance c# : Counter"))));
-        Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+        Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20)).compose(counters(4, "not"), _ -> {}).outcome();
 
-        Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20))
-                .compose(task, _ -> {})
-                .outcome();
-
-        assertThat(outcome.shares().getFirst().states())
-                .isEqualTo(BigInteger.valueOf(161).pow(4));
+        assertThat(outcome.shares().getFirst().states()).isEqualTo(BigInteger.valueOf(161).pow(4));
         assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
         assertThat(outcome.verdicts().getFirst().trace().path()).isEqualTo(Witness.Path.NOT_FOUND);
+    }
+
+    /** A poll stands for a fixed amount of work, so this is a time limit that reads no clock. */
+    @Test
+    @ExpectedToFail(value = "the search for a trace has no limit of its own on time", withExceptions = CancellationException.class)
+    void aTraceThatTakesFarLongerThanItsVerdictDoesNotCostIt() {
+        Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
+        AtomicInteger withoutTrace = new AtomicInteger();
+        composer.compose(counters(16, ""), _ -> withoutTrace.incrementAndGet());
+        AtomicInteger polls = new AtomicInteger();
+        Budget limit = _ -> {
+            if (polls.incrementAndGet() > 3 * withoutTrace.get()) {
+                throw new CancellationException();
+            }
+        };
+
+        Outcome outcome = composer.compose(counters(16, "not"), limit).outcome();
+
+        assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
+    }
+
+    /** The states at each distance from the goal take far more room than all states together. */
+    private static Task counters(int count, String negation) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Counter { place left = 160, done  transition count : left -> done }
+                configuration Grid { instance first : Counter  %s }
+                property far : %s E[ first.left U (%s first.left) ]
+                property ends : EF first.done
+                """.formatted(
+                ExtremeModels.repeat(count - 1, "instance c# : Counter"), negation, ExtremeModels.repeat(count - 1, "not c#.left and"))));
+        return new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
     }
 }

@@ -84,6 +84,18 @@ public final class ExtremeModels {
                 .collect(Collectors.joining("\n")));
     }
 
+    /** Each configuration switches to the next, and keeps its state. */
+    public static String configurations(int switches) {
+        return """
+                module M { place a = 1, b  transition t : a[1, inf] -> b  transition u : b[1, inf] -> a }
+                initial C0  %s  %s
+                """.formatted(
+                repeat(switches + 1, "configuration C# { instance m : M }"),
+                IntStream.range(0, switches)
+                        .mapToObj(from -> "switch s%1$d : C%1$d -> C%2$d keep all".formatted(from, from + 1))
+                        .collect(Collectors.joining("\n")));
+    }
+
     /** Repeats a line, with each number from 0 in place of its {@code #}. */
     public static String repeat(int count, String line) {
         return IntStream.range(0, count)

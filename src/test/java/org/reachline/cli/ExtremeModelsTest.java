@@ -54,7 +54,8 @@ final class ExtremeModelsTest {
     }
 
     private static Arguments failing(String method, String model, String property, int fewestEntries) {
-        return Arguments.argumentSet(method + ": " + property, method, model + "\nproperty p : " + property, fewestEntries);
+        return Arguments.argumentSet(
+                method + ": " + property, method, model + "\nproperty p : " + property, fewestEntries);
     }
 
     @ParameterizedTest

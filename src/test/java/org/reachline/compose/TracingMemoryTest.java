@@ -24,16 +24,21 @@ import org.reachline.testing.Models;
 final class TracingMemoryTest {
     @Test
     void aTraceThatLacksMemoryCostsNeitherTheCountsNorAnyVerdict() {
-        Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20)).compose(counters(4, "not"), _ -> {}).outcome();
+        Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20))
+                .compose(counters(4, "not"), _ -> {})
+                .outcome();
 
-        assertThat(outcome.shares().getFirst().states()).isEqualTo(BigInteger.valueOf(161).pow(4));
+        assertThat(outcome.shares().getFirst().states())
+                .isEqualTo(BigInteger.valueOf(161).pow(4));
         assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
         assertThat(outcome.verdicts().getFirst().trace().path()).isEqualTo(Witness.Path.NOT_FOUND);
     }
 
     /** A poll stands for a fixed amount of work, so this is a time limit that reads no clock. */
     @Test
-    @ExpectedToFail(value = "the search for a trace has no limit of its own on time", withExceptions = CancellationException.class)
+    @ExpectedToFail(
+            value = "the search for a trace has no limit of its own on time",
+            withExceptions = CancellationException.class)
     void aTraceThatTakesFarLongerThanItsVerdictDoesNotCostIt() {
         Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
         AtomicInteger withoutTrace = new AtomicInteger();
@@ -58,7 +63,9 @@ final class TracingMemoryTest {
                 property far : %s E[ first.left U (%s first.left) ]
                 property ends : EF first.done
                 """.formatted(
-                ExtremeModels.repeat(count - 1, "instance c# : Counter"), negation, ExtremeModels.repeat(count - 1, "not c#.left and"))));
+                        ExtremeModels.repeat(count - 1, "instance c# : Counter"),
+                        negation,
+                        ExtremeModels.repeat(count - 1, "not c#.left and"))));
         return new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
     }
 }

@@ -90,10 +90,10 @@ public final class ExtremeModels {
                 module M { place a = 1, b  transition t : a[1, inf] -> b  transition u : b[1, inf] -> a }
                 initial C0  %s  %s
                 """.formatted(
-                repeat(switches + 1, "configuration C# { instance m : M }"),
-                IntStream.range(0, switches)
-                        .mapToObj(from -> "switch s%1$d : C%1$d -> C%2$d keep all".formatted(from, from + 1))
-                        .collect(Collectors.joining("\n")));
+                        repeat(switches + 1, "configuration C# { instance m : M }"),
+                        IntStream.range(0, switches)
+                                .mapToObj(from -> "switch s%1$d : C%1$d -> C%2$d keep all".formatted(from, from + 1))
+                                .collect(Collectors.joining("\n")));
     }
 
     /** Repeats a line, with each number from 0 in place of its {@code #}. */

@@ -11,3 +11,5 @@ Case `operator-replace-leader-zombie`. Found by a tester, which is a model: afte
 **Cost.** The old leader keeps its sessions for up to 2 s longer. It can neither write nor confirm a read then.
 
 Two other ways were dropped. Stepping down before the change does not cover a member that is elected in the middle of its own removal. Writing past the executor does not cover requests for snapshots or for stepping down.
+
+The rerun of the case then showed a second fault, which the rosters had just brought: `Membership` read the closed log when the leader asked for the members, and that ended the process. A closed log now reaches no roster.

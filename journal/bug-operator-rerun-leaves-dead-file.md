@@ -4,8 +4,13 @@ Case `operator-rerun-leaves-dead-file`. Found by a tester, which is a model: kil
 
 **Cause.** The file was written last. `recover` then refused the catalog that it had made, and `replace` knew only the member that had left.
 
-**Fix.** `replace` also writes the file while both nodes are members, so it always names one. `recover` writes the file and exits 0 if it finds a recovered catalog that has the named nodes and that the file does not show.
+**Fix.** Before `replace` removes anybody, it writes both nodes to `FILE.changing`, and the `catalog` commands also ask the members named there. That works even if the former member has been shut down since. `recover` writes the file and exits 0 if it finds a recovered catalog that has the named nodes and that the file does not show.
 
-**Test.** `RepeatedChangeTest.aReplacementIsFinishedFromAnyStepButNotMadeTwice` and `aRecoveryThatTheFileDoesNotShowIsReportedAgain`.
+**Test.** `LocalClusterTest.aReplacementOfTheOnlyListedMemberThatBrokeOffIsFinishedByTheSameCommand`, `RepeatedChangeTest.aReplacementIsFinishedFromAnyStepButNotMadeTwice` and `aRecoveryThatTheFileDoesNotShowIsReportedAgain`.
 
 **Cost.** The second `recover` cannot say which copy the first one kept.
+
+The first fix wrote both nodes into the connection file itself. A file that was passed on meanwhile would then have named a member too many.
+
+**The case's `run` no longer applies as it is.** It times its kill by waiting until the name `n1` has left the file `group`. That file now also lists former members, so the
+script kills too late and exits 2. With that one condition changed to "`n1` occurs only once", both parts pass. In the project `LocalClusterTest` replaces it, and is stricter: it also kills the former member.

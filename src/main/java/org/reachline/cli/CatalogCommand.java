@@ -1,5 +1,10 @@
 package org.reachline.cli;
 
+import java.util.Optional;
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.temporal.ChronoUnit;
@@ -26,6 +31,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "catalog", description = "Change which nodes keep the jobs and results (replace, add, recover).")
 final class CatalogCommand {
+    private static final int LOOKS_FOR_A_NODE = 16;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
     @Spec
     private CommandSpec spec;
 
@@ -43,8 +51,8 @@ final class CatalogCommand {
             throws IOException, InterruptedException {
         Peer node = runningNode(connection, successor);
         change(connection, admin -> {
-            // However far the rest gets, the file then names a member through which it can be finished.
-            save(connection, admin.beginToReplace(former, node));
+            List<Peer> both = admin.beginToReplace(former, node);
+            connection.read().withCatalog(both).write(changing(connection));
             return admin.replace(former, node);
         });
     }
@@ -87,18 +95,31 @@ final class CatalogCommand {
     }
 
     private void change(Connection connection, Change change) throws IOException, InterruptedException {
-        ClusterFile cluster = connection.read();
+        ClusterFile cluster = read(connection);
         List<Peer> members;
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             members = change.apply(new CatalogAdmin(transport, cluster.catalog()));
         }
         out().println("The catalog's members are now " + names(members) + ".");
-        save(connection, members);
+        cluster.withCatalog(members).write(connection.file());
+        Files.deleteIfExists(changing(connection));
         out().println("Updated " + connection.file() + ". Replace its other copies with it.");
     }
 
-    private static void save(Connection connection, List<Peer> members) throws IOException {
-        connection.read().withCatalog(members).write(connection.file());
+    /** Holds the members of a replacement that is under way. The connection file may name only the one that leaves. */
+    private static Path changing(Connection connection) {
+        return Path.of(connection.file() + ".changing");
+    }
+
+    private static ClusterFile read(Connection connection) throws IOException {
+        ClusterFile cluster = connection.read();
+        if (!Files.exists(changing(connection))) {
+            return cluster;
+        }
+        Stream<Peer> successors =
+                ClusterFile.read(changing(connection)).catalog().stream().filter(node -> !cluster.lists(node));
+        return cluster.withCatalog(
+                Stream.concat(cluster.catalog().stream(), successors).toList());
     }
 
     private void describe(Recovery recovery) {
@@ -121,15 +142,21 @@ final class CatalogCommand {
         out().println("May be lost: jobs and results acknowledged " + since + " that only " + holders + " held.");
     }
 
-    private static Peer runningNode(Connection connection, String name) throws IOException {
-        try (ClusterClient client = connection.open()) {
-            return client.status().nodes().stream()
-                    .map(ClusterStatus.NodeStatus::peer)
-                    .filter(node -> node.name().equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> new IllegalArgumentException(
-                            "no running node is called " + name + "; 'status' lists them"));
+    /** A leader that has only just begun, as after the last change of members, does not list every node yet. */
+    private static Peer runningNode(Connection connection, String name) throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(read(connection))) {
+            for (int look = 0; look < LOOKS_FOR_A_NODE; look++) {
+                Optional<Peer> found = client.status().nodes().stream()
+                        .map(ClusterStatus.NodeStatus::peer)
+                        .filter(node -> node.name().equals(name))
+                        .findFirst();
+                if (found.isPresent()) {
+                    return found.get();
+                }
+                Thread.sleep(BETWEEN_LOOKS);
+            }
         }
+        throw new IllegalArgumentException("no running node is called " + name + "; 'status' lists them");
     }
 
     private static String names(List<Peer> nodes) {

@@ -44,6 +44,7 @@ class RepeatedChangeTest {
                 while (!lead.ended().isDone()) {
                     // Without waiting, so that a write arrives at whatever moment Ratis closes.
                     var _ = lead.write(Map.of("busy", "yes".getBytes(UTF_8)), Set.of());
+                    assertThat(group.member(leader).members()).isNotNull();
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
                 }
             });
@@ -51,6 +52,7 @@ class RepeatedChangeTest {
             group.admin().replace(leader, peer("spare"));
 
             awaitTrue(writer::isDone);
+            writer.join();
             awaitTrue(() -> !group.member(leader).isMember());
             assertThat(group.admin().add(peer(leader))).hasSize(4);
             assertThat(group.get("job")).isEqualTo("kept");

@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import java.io.Writer;
+import java.io.PrintWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -123,6 +125,32 @@ class LocalClusterTest {
 
         assertThat(new ObjectMapper().readTree(listing.out()).at("/0/catalog").asBoolean())
                 .isTrue();
+    }
+
+    @Test
+    void aReplacementOfTheOnlyListedMemberThatBrokeOffIsFinishedByTheSameCommand() throws Exception {
+        up(4).expect(0);
+        Path old = folder.resolve("old.json");
+        ClusterFile.read(folder.resolve("cluster/cluster.json"))
+                .withCatalog(members().subList(0, 1))
+                .write(old);
+        String[] replace = {"catalog", "replace", "node-1", "node-4", "--cluster", old.toString()};
+        PrintWriter endingAtItsFirstLine = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void println(String line) {
+                throw new IllegalArgumentException("interrupted");
+            }
+        };
+        assertThat(Main.run(endingAtItsFirstLine, new PrintWriter(Writer.nullWriter()), replace))
+                .isNotZero();
+        ProcessHandle former = ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("cluster/pids/node-1"))))
+                .orElseThrow();
+        assertThat(former.destroyForcibly()).isTrue();
+
+        reachline((Object[]) replace).expect(0);
+
+        assertThat(ClusterFile.read(old).catalog()).extracting(Peer::name).containsExactly("node-2", "node-3", "node-4");
+        assertThat(Path.of(old + ".changing")).doesNotExist();
     }
 
     private List<Peer> members() throws Exception {

@@ -85,7 +85,11 @@ final class Membership {
     }
 
     private boolean isReached(Roster roster) {
-        return logEnd.get().compareTo(roster.since()) >= 0;
+        try {
+            return logEnd.get().compareTo(roster.since()) >= 0;
+        } catch (IllegalStateException logHasClosed) {
+            return false;
+        }
     }
 
     private Group groupOf(RaftConfiguration logged) {

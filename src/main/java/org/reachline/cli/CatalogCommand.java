@@ -1,16 +1,16 @@
 package org.reachline.cli;
 
-import java.util.Optional;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.catalog.Recovery;

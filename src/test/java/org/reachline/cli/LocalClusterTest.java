@@ -1,10 +1,10 @@
 package org.reachline.cli;
 
-import java.io.Writer;
-import java.io.PrintWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -149,7 +149,9 @@ class LocalClusterTest {
 
         reachline((Object[]) replace).expect(0);
 
-        assertThat(ClusterFile.read(old).catalog()).extracting(Peer::name).containsExactly("node-2", "node-3", "node-4");
+        assertThat(ClusterFile.read(old).catalog())
+                .extracting(Peer::name)
+                .containsExactly("node-2", "node-3", "node-4");
         assertThat(Path.of(old + ".changing")).doesNotExist();
     }
 

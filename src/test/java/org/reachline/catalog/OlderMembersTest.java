@@ -40,6 +40,7 @@ class OlderMembersTest {
 
             group.assertNoLeadOn(List.of("a"));
 
+            assertThat(group.member("a").members()).containsExactly(peer("a"), peer("b"));
             group.network.heal();
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(CopyFiles.aside(group, "b")).doesNotExist();
@@ -64,6 +65,7 @@ class OlderMembersTest {
 
             group.assertNoLeadOn(List.of("a"));
 
+            assertThat(group.member("a").members()).containsExactly(peer("a"), peer("d"), peer("e"));
             assertThat(group.member("b").isMember()).isFalse();
             group.network.heal();
             assertThat(group.get("job")).isEqualTo("kept");

@@ -1,0 +1,11 @@
+# K19
+
+Known from the journal.
+
+**After a power cut, a `--no-reuse` job explored its finished configurations again.** Real, also with `--method` or `--spread`, and whenever a job lost its driver
+together with the leader. Such answers are in no store, so only those two held them, and the checkpoints were deleted with the answer. Now the answer of a task that lasted
+to a checkpoint goes into the catalog (`JobNotes`) before its checkpoints go, and stays until its job ends. A shorter task is still computed again, as is any beyond the 32 MiB of
+answers that a leader keeps. The test is `ChangeOfLeaderTest.aLongTaskThatIsInNoStoreIsNotExploredAgainAfterAPowerCut`. It costs one write for each such answer.
+
+**On 990 nodes two checkpoints proved incomplete.** Not run again. `many-nodes-on-one-machine.md` says that the one process that was lost held 17 machine labels. A checkpoint
+is promised to survive the loss of one machine, and that was 17 at once. `disk-checkpoint-on-one-node` is another way to the same symptom, and has its own fix.

@@ -1,0 +1,12 @@
+# history-leader-change-drops-shared-task
+
+Found by the tester `history`, a model. Two jobs shared a task, and the first was cancelled. A new leader then dropped the healthy attempt.
+
+**Cause.** An attempt names the job that it started for, and was adopted only if that job was unfinished.
+
+**Fix.** It is adopted for any job that has asked for its run. If none has, and some job has no driver yet, it runs on for up to a minute as one of the `Orphans`,
+with its reports held, since the other job may have lost its driver with the leader.
+
+**Test.** `ChangeOfLeaderTest.aSharedTaskCarriesOnThoughItsFirstJobWasCancelled`. `FaultSimulationTest` caught a first version, in which orphans outlived the last job.
+
+**Cost.** An attempt that nobody wants may use its cores for that minute.

@@ -99,7 +99,12 @@ final class RetryPolicy {
         return again;
     }
 
-    boolean maySpill() {
+    /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */
+boolean keepsBreaking() {
+return sinceCheckpoint >= ALLOWANCE / 3;
+}
+
+boolean maySpill() {
         return maySpill;
     }
 

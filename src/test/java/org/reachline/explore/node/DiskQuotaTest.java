@@ -1,5 +1,6 @@
 package org.reachline.explore.node;
 
+import org.reachline.task.NoVerdictException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,7 +23,8 @@ class DiskQuotaTest {
 
     @Test
     void anEndlessRunLeavesHalfOfTheDiskToTheNext() {
-        assertThatThrownBy(() -> writeForEver("first")).hasMessageContaining("over half of a disk's room");
+        assertThatThrownBy(() -> writeForEver("first")).hasMessageContaining("over half of a disk's room")
+.as("another node may have room").hasFieldOrPropertyWithValue("reason", NoVerdictException.Reason.DISK_FULL);
         assertThat(usedBytes).isEqualTo(DISK_BYTES / 2);
         assertThatThrownBy(() -> writeForEver("second")).hasMessageContaining("over half of a disk's room");
         assertThat(usedBytes).isEqualTo(DISK_BYTES / 4 * 3);

@@ -47,7 +47,7 @@ final class PracticeGroup implements AutoCloseable {
     Engine.Driver check(Path model, CheckOptions options) {
         Submission job =
                 new Submission("job-" + jobs++, PracticeTasks.OWNER, model.toString(), Sources.collect(model), options);
-        return engines.getLast().drive(JobSpec.of(job), Duration.ZERO, tasks);
+        return engines.getLast().drive(JobSpec.of(job), Duration.ZERO, Duration.ZERO, tasks);
     }
 
     @Override

@@ -156,7 +156,7 @@ final class JobDriver implements Job {
         String error = "the time limit of "
                 + BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + " s has passed";
         var _ = result.thenApply(_ -> false)
-                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(true, label.millisLeftOf(millis), TimeUnit.MILLISECONDS)
                 .thenAccept(late -> {
                     if (late) {
                         overdue = Interruption.after(GRACE);

@@ -28,9 +28,10 @@ public final class LocalJob implements Job {
     private volatile Progress lastProgress = Progress.NONE;
     private volatile boolean ranOutOfHeap;
 
-    /** Makes a job that was submitted {@code age} ago. */
-    public LocalJob(String name, String id, Duration age, Supplier<ParsedModel> model, CheckOptions options) {
-        label = JobLabel.of(name, id, age);
+    /** Makes a job that was submitted {@code age} ago, and has {@code spent} a part of its time limit. */
+    public LocalJob(
+            String name, String id, Duration age, Duration spent, Supplier<ParsedModel> model, CheckOptions options) {
+        label = JobLabel.of(name, id, age).havingSpent(spent);
         this.model = model;
         this.options = options;
     }

@@ -104,7 +104,7 @@ public final class LocalChecker implements AutoCloseable {
 
     /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */
     public synchronized Job check(String name, Supplier<ParsedModel> model, CheckOptions options) {
-        LocalJob job = new LocalJob(name, "local-" + ++submitted, Duration.ZERO, model, options);
+        LocalJob job = new LocalJob(name, "local-" + ++submitted, Duration.ZERO, Duration.ZERO, model, options);
         waiting.add(job);
         var _ = job.result().thenRun(() -> ended(job));
         openMore();

@@ -51,9 +51,9 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
-    public Driver drive(JobSpec spec, Duration age, TaskRequests requests) {
+    public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
         ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, lookups);
-        return new ClusterJob(spec, runner, drivers).start(age);
+        return new ClusterJob(spec, spent, runner, drivers).start(age);
     }
 
     @Override

@@ -28,6 +28,7 @@ import org.reachline.task.CheckOptions;
  */
 final class ClusterJob {
     private final JobSpec spec;
+    private final Duration spent;
     private final ClusterRunner runner;
     private final TaskRunner sharedRuns;
     private final Executor steps;
@@ -36,8 +37,9 @@ final class ClusterJob {
     private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
     private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
-    ClusterJob(JobSpec spec, ClusterRunner runner, DriverThreads threads) {
+    ClusterJob(JobSpec spec, Duration spent, ClusterRunner runner, DriverThreads threads) {
         this.spec = spec;
+        this.spent = spent;
         this.runner = runner;
         steps = threads.forNextJob(ending::completeExceptionally);
         sharedRuns = new SharedRuns(runner);
@@ -79,6 +81,7 @@ final class ClusterJob {
                 spec.model(),
                 spec.id(),
                 age,
+                spent,
                 () -> HeapNeed.requireRoom(
                         ModelReader.parse(model.get()), Runtime.getRuntime().maxMemory()),
                 options);

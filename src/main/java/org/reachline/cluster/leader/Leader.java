@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.jobs.RetentionLedger;
@@ -55,7 +56,14 @@ public final class Leader {
             MeterRegistry meters) {
         JobLedger jobs = new JobLedger(catalog, environment, limits);
         this.lead = new Lead(
-                self, catalog.term(), catalogMembers, environment, jobs, new CheckpointLedger(catalog), meters);
+                self,
+                catalog.term(),
+                catalogMembers,
+                environment,
+                jobs,
+                new CheckpointLedger(catalog),
+                new JobNotes(catalog),
+                meters);
 
         NodeLedger nodes = new NodeLedger(catalog);
         this.scheduler = new Scheduler(lead, nodes.read());

@@ -11,8 +11,8 @@ public sealed interface Order extends Message {
     /** Names the catalog's members, and the nodes that hold the store. */
     record Directory(List<Peer> catalog, List<Peer> store) implements Order {}
 
-    /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission. */
-    record Drive(JobSpec job, long ageMillis) implements Order {
+    /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission, and earlier drivers have spent a part of its time limit. */
+    record Drive(JobSpec job, long ageMillis, long spentMillis) implements Order {
         @Override
         public int cargoBytes() {
             return job.size();

@@ -138,7 +138,7 @@ final class Attempts {
         CheckpointLedger.Mark mark =
                 new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
         environment.when(
-                checkpoints.commit(attempt.run.name(), mark, commit.entry()),
+                runs.commit(attempt.run, mark, commit.entry()),
                 _ -> attempt.coordinator().send(new Order.Committed(attempt.number, commit.index())),
                 failure -> LOG.debug("A write of a checkpoint failed", failure));
     }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.Environment;
@@ -49,6 +50,7 @@ final class Drivers {
             .thenComparingLong(Job::sequence);
 
     private final JobLedger ledger;
+    private final JobNotes notes;
     private final Fleet fleet;
     private final Parking parking;
     private final Environment environment;
@@ -58,11 +60,12 @@ final class Drivers {
     private final Map<Host, Long> reservedUntilMillis = new HashMap<>();
     private int undriven;
 
-    Drivers(JobLedger ledger, Environment environment, Fleet fleet, KeptReplies replies) {
+    Drivers(Lead lead, Fleet fleet, KeptReplies replies) {
         this.fleet = fleet;
-        parking = new Parking(replies, _ -> Long.MAX_VALUE);
-        this.environment = environment;
-        this.ledger = ledger;
+        parking = new Parking(replies, this::millisToTimeLimit);
+        environment = lead.environment();
+        ledger = lead.jobs();
+        notes = lead.notes();
     }
 
     Optional<Job> find(String id) {
@@ -135,7 +138,15 @@ final class Drivers {
             }
             assign(job, host);
             JobRecord record = job.entry.job();
-            host.send(new Order.Drive(ledger.spec(record), ledger.ageMillis(record)));
+            host.send(new Order.Drive(ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
+        }
+    }
+
+    /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
+    void begin(Job job) {
+        JobRecord record = job.entry.job();
+        if (record.options().timeLimitMillis() > 0) {
+            notes.begin(job.id(), ledger.ageMillis(record));
         }
     }
 
@@ -208,6 +219,15 @@ final class Drivers {
 
     private static int mostJobs(Host host) {
         return JOBS_PER_CORE * host.cores();
+    }
+
+    private long spentMillis(Job job) {
+        return notes.spentMillis(job.id(), ledger.ageMillis(job.entry.job()));
+    }
+
+    private long millisToTimeLimit(Job job) {
+        long limitMillis = job.entry.job().options().timeLimitMillis();
+        return limitMillis == 0 ? Long.MAX_VALUE : limitMillis - spentMillis(job);
     }
 
     private Optional<Job> next(Set<Job> passedOver) {

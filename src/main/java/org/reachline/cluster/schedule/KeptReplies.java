@@ -20,11 +20,13 @@ final class KeptReplies {
         return Optional.ofNullable(replies.get(job, run));
     }
 
-    void keep(Job job, Order.Reply reply) {
+    /** Tells whether it is kept. */
+    boolean keep(Job job, Order.Reply reply) {
         if (bytes + bytesOf(reply) <= MOST_BYTES && !replies.contains(job, reply.run())) {
             bytes += bytesOf(reply);
             replies.put(job, reply.run(), reply);
         }
+        return replies.contains(job, reply.run());
     }
 
     /** Whether a job that loses its driver can be expected to lose no answer. */

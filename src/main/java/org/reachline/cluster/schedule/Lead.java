@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.transport.Peer;
 
@@ -16,6 +17,7 @@ public record Lead(
         Environment environment,
         JobLedger jobs,
         CheckpointLedger checkpoints,
+        JobNotes notes,
         MeterRegistry meters) {
     /** Leaves room for the terms of a recovered catalog, which start at the seconds since the epoch. */
     public static final int COUNT_BITS = 30;

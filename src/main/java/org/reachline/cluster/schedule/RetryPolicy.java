@@ -100,11 +100,11 @@ final class RetryPolicy {
     }
 
     /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */
-boolean keepsBreaking() {
-return sinceCheckpoint >= ALLOWANCE / 3;
-}
+    boolean keepsBreaking() {
+        return sinceCheckpoint >= ALLOWANCE / 3;
+    }
 
-boolean maySpill() {
+    boolean maySpill() {
         return maySpill;
     }
 

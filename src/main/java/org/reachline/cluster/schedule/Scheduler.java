@@ -1,9 +1,7 @@
 package org.reachline.cluster.schedule;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
@@ -34,17 +32,14 @@ public final class Scheduler {
     private final Takeover takeover;
     private final Orphans orphans = new Orphans();
 
-    /** The unfinished jobs of earlier leads. Until they end, any checkpoint in the catalog may yet be asked for. */
-    private final Set<Job> inherited = new HashSet<>();
-
     private boolean takingOver;
 
     /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
         this.lead = lead;
         fleet = new Fleet(lead.self().name());
-        drivers = new Drivers(lead.jobs(), lead.environment(), fleet, replies);
-        runs = new Runs(lead.checkpoints(), replies);
+        drivers = new Drivers(lead, fleet, replies);
+        runs = new Runs(lead.checkpoints(), lead.notes(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
         takeover = new Takeover(now());
@@ -53,15 +48,21 @@ public final class Scheduler {
                 .filter(entry -> !entry.ended().isDone())
                 .toList()
                 .reversed()
-                .forEach(entry -> inherited.add(add(entry)));
-        if (formerNodes.up().isEmpty() && !inherited.isEmpty()) {
+                .forEach(this::add);
+        for (String id : lead.notes().jobs()) {
+            drivers.find(id)
+                    .ifPresentOrElse(
+                            job -> lead.notes().answers(id).forEach(reply -> replies.keep(job, reply)),
+                            () -> lead.notes().forget(id));
+        }
+        takingOver = drivers.undriven() > 0;
+        if (formerNodes.up().isEmpty() && takingOver) {
             // Nothing tells how many nodes these jobs had.
             fleet.expect(Integer.MAX_VALUE, now());
         } else {
             fleet.expectBack(formerNodes, lead.environment().wallMillis(), now());
         }
-        takingOver = !inherited.isEmpty();
-        if (inherited.isEmpty()) {
+        if (!takingOver) {
             runs.forgetUnclaimedCheckpoints();
         }
     }
@@ -114,6 +115,7 @@ public final class Scheduler {
         if (takingOver && takeover.over(now())) {
             takeover.release().forEach(held -> handleAttempt(held.host(), held.report()));
             takingOver = false;
+            runs.forgetUnclaimedCheckpoints();
         }
         fleet.setCatalog(lead.catalogMembers().get());
         for (Host host : fleet.toRelieve()) {
@@ -162,17 +164,17 @@ public final class Scheduler {
         return runs.all().size() - attempts.all().size();
     }
 
-    private Job add(LedgerEntry entry) {
+    private void add(LedgerEntry entry) {
         Job job = drivers.add(entry);
         var _ = entry.ended().thenRun(() -> remove(job));
-        return job;
     }
 
     private void remove(Job job) {
         List.copyOf(job.awaited).forEach(run -> withdraw(job, run));
         drivers.remove(job);
         replies.forget(job);
-        if (inherited.remove(job) && inherited.isEmpty()) {
+        lead.notes().forget(job.id());
+        if (!takingOver) {
             runs.forgetUnclaimedCheckpoints();
         }
     }
@@ -201,6 +203,9 @@ public final class Scheduler {
 
     private void handleJob(Job job, Report.OfJob report) {
         job.activeAtMillis = now();
+        if (report instanceof Report.Ask) {
+            drivers.begin(job);
+        }
         switch (report) {
             case Report.Ask ask ->
                 replies.find(job, ask.task().run()).ifPresentOrElse(job::reply, () -> await(job, ask.task()));

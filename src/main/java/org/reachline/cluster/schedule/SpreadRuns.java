@@ -77,7 +77,8 @@ final class SpreadRuns {
     /** A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last. */
     private List<Host> place(Run run, List<Host> usable, long nowMillis) {
         int plainNodes = run.roomyAmong(fleet.offCatalog(fleet.withDisk())).size();
-        int nodes = Math.min(run.retries.keepsBreaking() ? 1 : run.spread(),
+        int nodes = Math.min(
+                run.retries.keepsBreaking() ? 1 : run.spread(),
                 run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size());
         List<Host> candidates =
                 run.roomyAmong(nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis));

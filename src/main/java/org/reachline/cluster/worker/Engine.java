@@ -18,8 +18,8 @@ import org.reachline.transport.Peer;
 
 /** Does a worker's real work, on threads of its own. No method blocks. */
 public interface Engine {
-    /** Starts to split a job into tasks and to join their answers. The time in its result includes its age so far. */
-    Driver drive(JobSpec job, Duration age, TaskRequests requests);
+    /** Starts to split a job into tasks and to join their answers. The time in its result includes its age so far, and its time limit what is spent. */
+    Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests);
 
     Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
 

@@ -105,10 +105,10 @@ public final class Worker {
                 uplink.learnMembers(catalog);
                 engine.useStoreNodes(store);
             }
-            case Order.Drive(JobSpec spec, long ageMillis) -> {
+            case Order.Drive(JobSpec spec, long ageMillis, long spentMillis) -> {
                 DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);
                 Optional.ofNullable(jobs.put(spec.id(), job)).ifPresent(DrivenJob::drop);
-                job.start(() -> engine.drive(spec, Duration.ofMillis(ageMillis), job));
+                job.start(() -> engine.drive(spec, Duration.ofMillis(ageMillis), Duration.ofMillis(spentMillis), job));
             }
             case Order.Reply reply -> Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
             case Order.Sighted sighted ->

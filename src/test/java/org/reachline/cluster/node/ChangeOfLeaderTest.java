@@ -6,12 +6,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.task.CheckOptions;
 
 /** What a new leader makes of the jobs that it inherits. */
 class ChangeOfLeaderTest {
     private static final long HOUR_MILLIS = 3_600_000;
+    private static final CheckOptions NO_REUSE =
+            new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -32,6 +35,51 @@ class ChangeOfLeaderTest {
 
         assertThat(second.result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).hasSize(1);
+    }
+
+    @Test
+    void aTimeLimitOutlastsDriversAndLeaders() {
+        Simulation cluster = Simulation.settled(3);
+        CheckOptions limited =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 100_000, false);
+        SimulatedClient client = cluster.submit("ann", limited, List.of(SimulatedTask.search(0, 1_000, 1)));
+        for (int cuts = 0; cuts < 2; cuts++) {
+            cluster.time.pass(40_000);
+            cluster.nodes.forEach(SimulatedNode::restart);
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.tookMillis()).isBetween(100_000L, 120_000L);
+    }
+
+    @Test
+    void aLongTaskThatIsInNoStoreIsNotExploredAgainAfterAPowerCut() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = cluster.submit(
+                "ann", NO_REUSE, List.of(SimulatedTask.search(0, 20, 1), SimulatedTask.search(1, 100, 1)));
+        cluster.time.pass(40_000);
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(((Result.Complete) client.result()).states()).isEqualTo(120_000_000);
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> attempt.task.id() == 0)
+                .hasSize(1);
+    }
+
+    @Test
+    void theCheckpointsOfAJobThatEndsGoThoughOtherInheritedJobsRunOn() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(0, 1_000)));
+        SimulatedClient ending = cluster.submit("bob", NO_REUSE, List.of(SimulatedTask.search(1, 1_000, 1)));
+        cluster.time.pass(20_000);
+        assertThat(cluster.catalog.durable.keySet()).anyMatch(key -> key.startsWith("checkpoints/"));
+        cluster.nodes.forEach(SimulatedNode::restart);
+        ending.cancelling = true;
+        cluster.time.pass(30_000);
+
+        assertThat(cluster.catalog.durable.keySet()).noneMatch(key -> key.startsWith("checkpoints/"));
+        assertThat(cluster.nodes).allMatch(node -> node.storedRuns.isEmpty());
     }
 
     @Test

@@ -42,21 +42,24 @@ class CrashingNodesTest {
     }
 
     @Test
-void aSpreadTaskOutlastsAPartitionBetweenItsNodes() {
-Simulation cluster = Simulation.settled(3);
-SimulatedClient client = cluster.submit("ann", new CheckOptions(false, CheckOptions.Method.AUTO, 3, Long.MAX_VALUE, false, 5_000), List.of(SimulatedTask.of(0, 1e8)));
-for (int second = 0; second < 1_000; second++) {
-cluster.time.pass(1_000);
-if (cluster.attempts.getLast().spec.members().size() > 1) {
-cluster.attempts.getLast().ending().complete(new TaskEnding.Interrupted("a link broke"));
-}
-}
+    void aSpreadTaskOutlastsAPartitionBetweenItsNodes() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = cluster.submit(
+                "ann",
+                new CheckOptions(false, CheckOptions.Method.AUTO, 3, Long.MAX_VALUE, false, 5_000),
+                List.of(SimulatedTask.of(0, 1e8)));
+        for (int second = 0; second < 1_000; second++) {
+            cluster.time.pass(1_000);
+            if (cluster.attempts.getLast().spec.members().size() > 1) {
+                cluster.attempts.getLast().ending().complete(new TaskEnding.Interrupted("a link broke"));
+            }
+        }
 
-assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
-}
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
 
-@Test
-void crashesThatDoNotFollowATaskAreNotHeldAgainstIt() {
+    @Test
+    void crashesThatDoNotFollowATaskAreNotHeldAgainstIt() {
         Simulation cluster = Simulation.settled(5);
         SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
         for (int crashes = 0; crashes < 200; crashes++) {

@@ -77,7 +77,8 @@ class FaultSimulationTest {
         simulation.clients.forEach(FaultSimulationTest::checkResult);
         assertThat(simulation.attempts).noneMatch(SimulatedAttempt::running);
         assertThat(simulation.nodes).allMatch(node -> node.storedRuns.isEmpty());
-        assertThat(simulation.catalog.durable.keySet()).noneMatch(key -> key.startsWith("checkpoints/"));
+        assertThat(simulation.catalog.durable.keySet())
+                .noneMatch(key -> key.startsWith("checkpoints/") || key.startsWith("notes/"));
         assertThat(simulation.catalog.durable.keySet())
                 .filteredOn(key -> key.startsWith("job/"))
                 .hasSize(jobs);

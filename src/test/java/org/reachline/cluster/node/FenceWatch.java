@@ -27,12 +27,19 @@ final class FenceWatch {
     /** A run's record in the catalog. */
     record Checkpoints(CheckpointLedger.Mark mark, List<byte[]> entries) {}
 
+    /** A job's note in the catalog. */
+    record Note(long begunAtAgeMillis, String release, byte[] answer) {}
+
+    private static final String NOTES = "notes/";
     private static final String CHECKPOINTS = "checkpoints/";
 
     final List<String> breaches = new ArrayList<>();
     private final SimulatedTime time;
     private final Map<RunInTerm, Started> latest = new HashMap<>();
     private final Map<AnswerInTerm, Boolean> arrivedInTime = new HashMap<>();
+    /** The first term in which each attempt's answer was written to the catalog. Later leaders may pass it on. */
+    private final Map<Long, Long> notedInTerm = new HashMap<>();
+
     private final Map<Long, Long> reportsInOrder = new HashMap<>();
 
     FenceWatch(SimulatedTime time) {
@@ -47,13 +54,8 @@ final class FenceWatch {
                         new RunInTerm(attempt.task().run(), term),
                         new Started(attempt.number(), time.steps()),
                         (known, next) -> next.attempt() > known.attempt() ? next : known);
-            } else if (order instanceof Order.Reply(var _, String run, TaskEnding.Answered answered, var _)) {
-                long attempt =
-                        answered.answer().unpack(SimulatedAttempt.Count.class).attempt();
-                if (!arrivedInTime.getOrDefault(new AnswerInTerm(attempt, term), false)) {
-                    breaches.add("the answer of attempt " + attempt + " at " + run
-                            + " was accepted after a later one began");
-                }
+            } else if (order instanceof Order.Reply reply && reply.ending() instanceof TaskEnding.Answered) {
+                accepting(reply, term);
             }
         }
     }
@@ -83,6 +85,12 @@ final class FenceWatch {
                 if (replaced(new RunInTerm(key.substring(CHECKPOINTS.length()), term), attempt)) {
                     breaches.add("a checkpoint of attempt " + attempt + " was accepted after a later one began");
                 }
+            } else if (key.startsWith(NOTES)) {
+                byte[] answer = Cbor.read(Arrays.copyOfRange(value, 1, value.length), Note.class)
+                        .answer();
+                if (answer != null) {
+                    notedInTerm.merge(accepting(Cbor.read(answer, Order.Reply.class), term), term, Math::min);
+                }
             }
         });
     }
@@ -104,6 +112,20 @@ final class FenceWatch {
                 })
                 .toList();
         return new Packet.Reports(new Frame<>(frame.session(), frame.received(), frame.first(), reports), vitals);
+    }
+
+    /** Checks an answer that a leader passes on or records, and returns its attempt. */
+    private long accepting(Order.Reply reply, long term) {
+        long attempt = ((TaskEnding.Answered) reply.ending())
+                .answer()
+                .unpack(SimulatedAttempt.Count.class)
+                .attempt();
+        if (!arrivedInTime.getOrDefault(new AnswerInTerm(attempt, term), false)
+                && notedInTerm.getOrDefault(attempt, term) >= term) {
+            breaches.add("the answer of attempt " + attempt + " at " + reply.run()
+                    + " was accepted after a later one began");
+        }
+        return attempt;
     }
 
     private long latest(String run, Frame<?> frame, long otherwise) {

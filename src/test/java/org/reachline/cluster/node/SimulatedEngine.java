@@ -15,6 +15,7 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.protocol.Vitals;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;
@@ -32,7 +33,7 @@ final class SimulatedEngine implements Engine {
     }
 
     @Override
-    public Driver drive(JobSpec job, Duration age, TaskRequests requests) {
+    public Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests) {
         life.node().drives++;
         if (life.node().failingDrives-- > 0) {
             throw new OutOfMemoryError("unable to create native thread");
@@ -44,6 +45,12 @@ final class SimulatedEngine implements Engine {
         life.read(() -> read.complete(null));
         CompletableFuture<JobEnding> ending = read.thenCompose(_ -> pursue(job, requests));
         Result cancelled = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "its driver was stopped");
+        if (job.options().timeLimitMillis() > 0) {
+            Result late = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "its time limit has passed");
+            life.after(
+                    Math.max(0, job.options().timeLimitMillis() - spent.toMillis()),
+                    () -> ending.complete(JobEnding.of(late)));
+        }
         return new Driver(ending, () -> ending.complete(JobEnding.of(cancelled)));
     }
 
@@ -80,7 +87,7 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public long freeDiskBytes() {
-        return life.node().diskFull ? 0 : Long.MAX_VALUE;
+        return life.node().diskHangs ? Vitals.DISK_HANGS : life.node().diskFull ? 0 : life.node().freeDiskBytes;
     }
 
     private CompletableFuture<JobEnding> pursue(JobSpec job, TaskRequests requests) {

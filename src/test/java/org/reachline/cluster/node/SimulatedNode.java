@@ -24,6 +24,8 @@ final class SimulatedNode {
     final Peer peer;
     final Set<String> storedRuns = new HashSet<>();
     boolean diskFull;
+    boolean diskHangs;
+    long freeDiskBytes = Long.MAX_VALUE;
     double processorSpeed = 1;
 
     /** The models that do not fit in its heap. */

@@ -1,6 +1,5 @@
 package org.reachline.explore.node;
 
-import org.reachline.task.NoVerdictException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.task.NoVerdictException;
 
 class DiskQuotaTest {
     private static final long DISK_BYTES = 2L << 30;
@@ -23,8 +23,10 @@ class DiskQuotaTest {
 
     @Test
     void anEndlessRunLeavesHalfOfTheDiskToTheNext() {
-        assertThatThrownBy(() -> writeForEver("first")).hasMessageContaining("over half of a disk's room")
-.as("another node may have room").hasFieldOrPropertyWithValue("reason", NoVerdictException.Reason.DISK_FULL);
+        assertThatThrownBy(() -> writeForEver("first"))
+                .hasMessageContaining("over half of a disk's room")
+                .as("another node may have room")
+                .hasFieldOrPropertyWithValue("reason", NoVerdictException.Reason.DISK_FULL);
         assertThat(usedBytes).isEqualTo(DISK_BYTES / 2);
         assertThatThrownBy(() -> writeForEver("second")).hasMessageContaining("over half of a disk's room");
         assertThat(usedBytes).isEqualTo(DISK_BYTES / 4 * 3);

@@ -1,0 +1,94 @@
+package org.reachline.cluster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
+import org.reachline.check.job.DriverThreads;
+import org.reachline.check.plan.Planner;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.language.Sources;
+import org.reachline.store.FolderStore;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.testing.Models;
+
+/** No task here is ever answered. */
+class ClusterJobTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Set<String> asked = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> askedTwice = new CompletableFuture<>();
+    private final DriverThreads threads = new DriverThreads(1);
+    private Planner planner;
+
+    @BeforeEach
+    void openPlanner(@TempDir Path folder) {
+        planner = new Planner(new FolderStore(folder, FolderStore.DEFAULT_LIMIT_BYTES), new MemoryPool(64 << 20));
+    }
+
+    @AfterEach
+    void close() {
+        threads.close();
+        planner.close();
+    }
+
+    @Test
+    void whatEarlierDriversHaveSpentCountsAgainstTheTimeLimit() {
+        Engine.Driver driver = drive(ring(1), Duration.ofMillis(HOUR_MILLIS));
+
+        assertThat(driver.ending()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(((Result.Unanswered) driver.ending().join().result().unpack(Result.class)).error())
+                .isEqualTo("the time limit of 3600 s has passed");
+    }
+
+    @Test
+    void underATimeLimitTheOldModelDoesNotWaitForTheNew() {
+        Engine.Driver driver = drive(ring(1).withAgainst(ring(2)), Duration.ZERO);
+
+        assertThat(askedTwice).succeedsWithin(Duration.ofMinutes(1));
+        driver.cancel().run();
+    }
+
+    private static Sources ring(int tokens) {
+        return Models.sources(
+                "module M { place a = %d  transition t : a[1, 1] -> a }  configuration C { instance m : M }"
+                        .formatted(tokens));
+    }
+
+    private Engine.Driver drive(Sources sources, Duration spent) {
+        CheckOptions limited =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, HOUR_MILLIS, false);
+        JobSpec spec = JobSpec.of(new Submission("key", "ann", "model", sources, limited));
+        ClusterRunner runner = new ClusterRunner(spec.id(), new Unanswered(), planner, Runnable::run);
+        return new ClusterJob(spec, spent, runner, threads).start(Duration.ZERO);
+    }
+
+    private final class Unanswered implements Engine.TaskRequests {
+        @Override
+        public CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed) {
+            if (asked.add(task.run()) && asked.size() == 2) {
+                askedTwice.complete(null);
+            }
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public void confirm(String run) {}
+
+        @Override
+        public void withdraw(String run) {}
+    }
+}

@@ -1,0 +1,47 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
+
+/** One node's bad disk costs a retry, while the others have good ones. */
+class NodeDiskTest {
+    @Test
+    void theWorkOfANodeWhoseDiskHangsMoves() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 20, 1)));
+        cluster.time.pass(2_000);
+        SimulatedNode hanging = cluster.nodes.getLast();
+        assertThat(hanging.drives).isEqualTo(1);
+        assertThat(cluster.attempts.getLast().spec.members().getFirst().peer()).isEqualTo(hanging.peer);
+        hanging.diskHangs = true;
+        cluster.attempts.getLast().hung = true;
+        cluster.finish(30_000);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.nodes.stream().mapToInt(node -> node.drives).sum()).isEqualTo(2);
+    }
+
+    @Test
+    void aTaskDoesWithoutTheNodeWhoseDiskIsTooSmallForIt() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedNode small = cluster.nodes.getLast();
+        small.freeDiskBytes = 200 << 20;
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e8)));
+        for (int second = 0; second < 300; second++) {
+            cluster.time.pass(1_000);
+            SimulatedAttempt attempt = cluster.attempts.getLast();
+            if (attempt.group.members().contains(small.life())) {
+                attempt.ending().complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.DISK_FULL, "nearly full"));
+            }
+        }
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSize(2);
+    }
+}

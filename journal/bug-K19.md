@@ -9,3 +9,7 @@ answers that a leader keeps. The test is `ChangeOfLeaderTest.aLongTaskThatIsInNo
 
 **On 990 nodes two checkpoints proved incomplete.** Not run again. `many-nodes-on-one-machine.md` says that the one process that was lost held 17 machine labels. A checkpoint
 is promised to survive the loss of one machine, and that was 17 at once. `disk-checkpoint-on-one-node` is another way to the same symptom, and has its own fix.
+
+**Two tests changed with this.** `FenceWatch` wanted every answer to reach the very leader that passes it on. It now also allows one that an earlier leader wrote to the catalog,
+and holds that write to the same rule. `SchedulingTest.aTaskThatLostItsOnlyNodeResumesOnTheGroupThatItDeserves` took the first attempt for the one on the node that it kills,
+which further writes to the catalog made untrue. It now looks that attempt up.

@@ -16,6 +16,8 @@ stopped work that ends its nodes before it had taken the catalog.
 | 3 or more | It pauses, from 1 s to a minute, and takes no member while one is down. |
 | 30 | It fails. |
 
+A spread task whose attempts break 20 times in a row goes on with one node.
+
 Progress is such a checkpoint, an answer for the job, or living twice as long as it ever had before a loss. Each loss of a node that ran nothing under
 suspicion takes one off the count, since it shows that nodes crash anyway. That is what passes the case, whose kills come too fast for any checkpoint.
 

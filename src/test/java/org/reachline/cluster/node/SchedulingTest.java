@@ -65,7 +65,11 @@ class SchedulingTest {
         Simulation cluster = Simulation.settled(4);
         cluster.submit("ann", NO_REUSE, tasks(0, 4, 2e8));
         cluster.time.pass(100_000);
-        SimulatedAttempt lost = cluster.attempts.getFirst();
+        SimulatedAttempt lost = cluster.attempts.stream()
+                .filter(attempt ->
+                        attempt.group.members().contains(cluster.nodes.getLast().life()))
+                .findFirst()
+                .orElseThrow();
         assertThat(lost.group.cores()).isEqualTo(1);
         cluster.nodes.getLast().kill();
         IntStream.range(0, 96).forEach(_ -> cluster.addNode(1));

@@ -71,9 +71,7 @@ public final class JobNotes {
 
     /** Returns the runs whose checkpoints some job waits for. */
     public Set<String> claimedRuns() {
-        return notes.cellSet().stream()
-                .filter(cell -> cell.getValue().answer() == null)
-                .map(Table.Cell::getColumnKey)
+        return notes.rowMap().values().stream().flatMap(ofJob -> ofJob.entrySet().stream()).filter(note -> note.getValue().answer() == null).map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
 

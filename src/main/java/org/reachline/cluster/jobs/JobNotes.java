@@ -71,7 +71,10 @@ public final class JobNotes {
 
     /** Returns the runs whose checkpoints some job waits for. */
     public Set<String> claimedRuns() {
-        return notes.rowMap().values().stream().flatMap(ofJob -> ofJob.entrySet().stream()).filter(note -> note.getValue().answer() == null).map(Map.Entry::getKey)
+        return notes.rowMap().values().stream()
+                .flatMap(ofJob -> ofJob.entrySet().stream())
+                .filter(note -> note.getValue().answer() == null)
+                .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
 

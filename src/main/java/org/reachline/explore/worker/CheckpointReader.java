@@ -1,5 +1,8 @@
 package org.reachline.explore.worker;
 
+import com.github.luben.zstd.ZstdException;
+import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,7 +21,7 @@ final class CheckpointReader {
     private final FileFinder finder;
     private final Consumer<Note> notes;
     private final Deque<StoredFile> unread;
-    private final Deque<byte[]> read = new ArrayDeque<>();
+    private final Deque<Map.Entry<StoredFile, byte[]>> read = new ArrayDeque<>();
 
     /** A file that is lost stays in this count, so the worker never seems to have finished. */
     private int ahead;
@@ -37,14 +40,26 @@ final class CheckpointReader {
     boolean advance(Shards shards) {
         for (; ahead < MOST_AHEAD && !unread.isEmpty(); ahead++) {
             StoredFile file = unread.remove();
-            finder.find(file, read::add, () -> notes.accept(new Note.Lost(file.name(), finder.givenUp())));
+            finder.find(file, content -> read.add(Map.entry(file, content)), () -> lose(file));
         }
         finder.advance();
-        byte[] content = read.poll();
-        if (content != null) {
-            ahead--;
-            shards.absorb(Compression.statesOf(Cbor.read(content, Batch.class)));
+        Map.Entry<StoredFile, byte[]> arrived = read.poll();
+        if (arrived == null) {
+            return false;
         }
-        return content != null;
+        byte[] states;
+        try {
+            states = Compression.statesOf(Cbor.read(arrived.getValue(), Batch.class));
+        } catch (UncheckedIOException | ZstdException holdsNoBatch) {
+            lose(arrived.getKey());
+            return true;
+        }
+        ahead--;
+        shards.absorb(states);
+        return true;
+    }
+
+    private void lose(StoredFile file) {
+        notes.accept(new Note.Lost(file.name(), finder.givenUp()));
     }
 }

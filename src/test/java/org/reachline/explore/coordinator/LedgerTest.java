@@ -1,5 +1,8 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.testing.Models;
+import org.reachline.explore.message.Note;
+import org.reachline.graph.Tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,5 +39,28 @@ final class LedgerTest {
         assertThat(ledger.traced(SECOND_NANOS))
                 .isEqualTo(new Progress(7, 0, Progress.Phase.TRACING, 2_000, 1, 0, time));
         assertThat(ledger.traced(SECOND_NANOS).cpuMillis()).isEqualTo(3_000);
+    }
+
+    /** An owner may run out of memory after others have counted. The search then goes back to its checkpoint. */
+    @Test
+    void aSearchThatStartsAgainForgetsWhatWasCounted() {
+        Ledger ledger = new Ledger();
+        ledger.record(counted(5));
+        assertThat(ledger.counted()).isOne();
+
+        ledger.continueFrom(Manifest.empty(new byte[0]));
+        assertThat(ledger.counted()).isZero();
+        Status again = counted(7);
+        ledger.record(again);
+        ledger.recordWhole(again);
+
+        assertThat(ledger.shares(Models.parse("module M { place p } configuration C { instance m : M }")))
+                .extracting(share -> share.states().longValueExact())
+                .containsExactly(7L);
+    }
+
+    private static Status counted(long states) {
+        Note counted = new Note.Counted(List.of(new Tally(states, 0, new long[0], false)));
+        return new Status(0, 0, 0, 0, 0, new long[] {states}, 0, TimeAccount.NONE, 0, List.of(counted));
     }
 }

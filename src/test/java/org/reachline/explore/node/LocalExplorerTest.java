@@ -1,5 +1,10 @@
 package org.reachline.explore.node;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.collect.Iterables;
+import java.util.Optional;
+import java.util.Arrays;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +134,38 @@ class LocalExplorerTest {
     @Test
     void anInterruptedCheckResumesOnOtherThreads() {
         byte[] task = Grids.grid(6, 14);
+        stopAfterACheckpoint(task);
+        try (LocalExplorer second = explorer(memory)) {
+            Outcome outcome = second.start(task, OPTIONS, 3).outcome().join();
+            Grids.assertExplored(outcome, 6, 14);
+            assertThat(outcome.work().resumedStates()).isPositive();
+        }
+    }
+
+    @Test
+    void aCheckpointIsNotResumedFromSoundFilesThatHoldOtherStates() throws IOException {
+        byte[] task = Grids.grid(6, 14);
+        stopAfterACheckpoint(task);
+        RunFolders folders = new RunFolders(folder);
+        String run = Iterables.getOnlyElement(folders.runs());
+        int changed = 0;
+        for (Path file : MoreFiles.listFiles(folders.folderOf(run))) {
+            String name = file.getFileName().toString();
+            Optional<byte[]> content = folders.read(run, name);
+            if (content.isPresent() && !name.startsWith("manifest-") && !name.equals("checkpoints")) {
+                Arrays.fill(content.get(), content.get().length / 2, content.get().length, (byte) 0);
+                folders.write(run, name, content.get());
+                changed++;
+            }
+        }
+        assertThat(changed).isPositive();
+
+        try (LocalExplorer second = explorer(memory)) {
+            Grids.assertExplored(second.start(task, OPTIONS, 2).outcome().join(), 6, 14);
+        }
+    }
+
+    private void stopAfterACheckpoint(byte[] task) {
         try (LocalExplorer first = explorer(memory)) {
             Exploration exploration = first.start(task, Grids.options(0, Long.MAX_VALUE, 0), 2);
             RunFolders folders = new RunFolders(folder);
@@ -137,11 +174,6 @@ class LocalExplorerTest {
                             .noneMatch(run -> Files.exists(folders.folderOf(run).resolve("checkpoints")))) {
                 Thread.onSpinWait();
             }
-        }
-        try (LocalExplorer second = explorer(memory)) {
-            Outcome outcome = second.start(task, OPTIONS, 3).outcome().join();
-            Grids.assertExplored(outcome, 6, 14);
-            assertThat(outcome.work().resumedStates()).isPositive();
         }
     }
 

@@ -68,12 +68,6 @@ class SimulationTest {
     }
 
     @Test
-    void aSearchThatRunsOutOfMemoryWhileCountingForgetsThoseCounts() {
-        assertThat(failureOf(4089, ConcurrentHashMultiset.create())).isEmpty();
-        assertThat(failureOf(5564, ConcurrentHashMultiset.create())).isEmpty();
-    }
-
-    @Test
     void aTimedSearchWhoseCountersGrowTooWideStartsAgainWhateverFails() {
         Task task = Task.of(Models.parse("""
                 module Plant {
@@ -115,7 +109,7 @@ class SimulationTest {
                         .parallel()
                         // Packed states get no stretches, and would be spread over slow links for hours.
                         .filter(seed -> new Simulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
-                        .mapToObj(seed -> failureOf(seed, () -> simulateScouting(seed, task), reached))
+                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, 0), reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.MOVED_STRETCHES))
@@ -124,12 +118,6 @@ class SimulationTest {
         assertThat(reached.count(Coverage.Feature.RESUMED_STRETCHES))
                 .as("%s", reached)
                 .isGreaterThanOrEqualTo(2);
-    }
-
-    private static Simulation simulateScouting(long seed, Task task) {
-        Simulation simulation = new Simulation(seed, task, 0, 1 + (int) (seed % 6), true);
-        simulation.run();
-        return simulation;
     }
 
     @Test
@@ -143,6 +131,25 @@ class SimulationTest {
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.JUDGED_ON_SEVERAL_NODES)).isGreaterThanOrEqualTo(seeds / 8);
         assertThat(reached.count(Coverage.Feature.JUDGED_AGAIN)).isGreaterThanOrEqualTo(seeds / 16);
+    }
+
+    /** The owners run out of memory while they search or judge. That may cost verdicts, but none is wrong. */
+    @Test
+    void noVerdictIsWrongWhenMemoryIsShort() {
+        List<Simulation> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 16)
+                .parallel()
+                .mapToObj(seed -> {
+                    Task task = withClaims(4 * seed);
+                    return simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2));
+                })
+                .toList();
+        for (Simulation run : runs) {
+            run.answers.forEach(answer -> Outcomes.assertRight(run.space.task(), answer));
+            // An attempt that still runs when another has given up is aborted.
+            assertThat(run.breaches).allMatch(breach -> breach.contains("out of memory") || breach.endsWith("aborted"));
+            assertThat(!run.answers.isEmpty() || run.breaches.getFirst().contains("out of memory")).isTrue();
+        }
+        assertThat(runs).filteredOn(run -> run.answers.isEmpty()).hasSizeBetween(runs.size() / 8, runs.size() * 3 / 4);
     }
 
     @Test
@@ -181,18 +188,17 @@ class SimulationTest {
             default -> SmallLines.task(seed);
         };
         // Only lines have so many markings that no shard is too large by itself.
-        long bytesPerState = seed % 5 == 4
-                ? (3 + seed / 5 % 5)
-                        * SimulatedNode.MEMORY_BYTES
-                        / 2
-                        / PlainExplorer.explore(task).work().exploredStates()
-                : 0;
-        return simulate(seed, task, bytesPerState);
+        return simulate(seed, task, seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 6) : 0);
+    }
+
+    /** Returns the demand at which all states take so many halves of one node's memory. */
+    private static long bytesPerState(Task task, long halves) {
+        return halves * SimulatedNode.MEMORY_BYTES / 2 / PlainExplorer.explore(task).work().exploredStates();
     }
 
     private static Simulation simulate(long seed, Task task, long bytesPerState) {
         Simulation simulation =
-                new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6));
+                new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6), true);
         simulation.run();
         return simulation;
     }

@@ -2,10 +2,10 @@ package org.reachline.explore.worker;
 
 import com.github.luben.zstd.ZstdException;
 import java.io.UncheckedIOException;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.message.Batch;

@@ -1,17 +1,17 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.testing.Models;
-import org.reachline.explore.message.Note;
-import org.reachline.graph.Tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.TimeAccount;
+import org.reachline.graph.Tally;
 import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
+import org.reachline.testing.Models;
 
 final class LedgerTest {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);

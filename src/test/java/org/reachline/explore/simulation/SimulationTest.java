@@ -147,7 +147,8 @@ class SimulationTest {
             run.answers.forEach(answer -> Outcomes.assertRight(run.space.task(), answer));
             // An attempt that still runs when another has given up is aborted.
             assertThat(run.breaches).allMatch(breach -> breach.contains("out of memory") || breach.endsWith("aborted"));
-            assertThat(!run.answers.isEmpty() || run.breaches.getFirst().contains("out of memory")).isTrue();
+            assertThat(!run.answers.isEmpty() || run.breaches.getFirst().contains("out of memory"))
+                    .isTrue();
         }
         assertThat(runs).filteredOn(run -> run.answers.isEmpty()).hasSizeBetween(runs.size() / 8, runs.size() * 3 / 4);
     }
@@ -193,7 +194,10 @@ class SimulationTest {
 
     /** Returns the demand at which all states take so many halves of one node's memory. */
     private static long bytesPerState(Task task, long halves) {
-        return halves * SimulatedNode.MEMORY_BYTES / 2 / PlainExplorer.explore(task).work().exploredStates();
+        return halves
+                * SimulatedNode.MEMORY_BYTES
+                / 2
+                / PlainExplorer.explore(task).work().exploredStates();
     }
 
     private static Simulation simulate(long seed, Task task, long bytesPerState) {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.CheckOptions;
@@ -86,6 +87,12 @@ class CrashingNodesTest {
         assertThat(cluster.members)
                 .filteredOn(member -> !cluster.node(member).life().alive())
                 .hasSizeLessThan(2);
+    }
+
+    @Test
+    @ExpectedToFail("the first retry does not wait, and on three nodes it is on a second member")
+    void aTaskThatEndsItsNodesLeavesAClusterOfThreeItsMajority() {
+        aTaskThatEndsItsNodesTakesAtMostOneMember(3);
     }
 
     @Test

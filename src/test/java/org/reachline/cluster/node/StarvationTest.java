@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.schedule.Estimate;
@@ -71,6 +72,20 @@ class StarvationTest {
         cluster.finish(60_000);
 
         assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.task.entered());
+    }
+
+    @Test
+    @ExpectedToFail("spread tasks keep their nodes to the end")
+    void aSpreadTaskGetsATurnBesideAnotherOwnersEndlessOnes() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit(
+                "bob",
+                options(2),
+                IntStream.range(0, 4).mapToObj(StarvationTest::endless).toList());
+        cluster.time.pass(1_000);
+        SimulatedClient small = cluster.submit("ada", options(2), List.of(SimulatedTask.of(9, 1e3)));
+
+        assertThat(cluster.time.runUntil(small::done, 300_000)).isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.reachline.canonical;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +71,8 @@ public final class CanonicalTask {
                 shares,
                 outcome.witnesses().stream().map(this::restore).toList(),
                 outcome.work(),
-                outcome.verdicts().stream()
+                IntStream.range(0, outcome.verdicts().size())
+                        .mapToObj(original -> outcome.verdicts().get(order.claims().canonical(original)))
                         .map(verdict -> verdict.mapMoves(moves -> restore(firstEntry, moves)))
                         .toList(),
                 outcome.knowsTimeLocks());
@@ -138,7 +140,8 @@ public final class CanonicalTask {
         return moves;
     }
 
-    private Goal restore(Goal goal) {
+    /** Turns a goal of the decoded task into one of the original task. */
+    public Goal restore(Goal goal) {
         int configuration = order.configurations().original(goal.configuration());
         int index = switch (goal.kind()) {
             case DEADLOCK, STANDSTILL, TIME_LOCK -> 0;

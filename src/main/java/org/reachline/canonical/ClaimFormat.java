@@ -8,7 +8,7 @@ import org.reachline.model.StateFormula;
 import org.reachline.store.NumberReader;
 import org.reachline.store.NumberWriter;
 
-/** Writes and reads a task's claims. They keep their order and that of their operands, and have no say in the labelling. */
+/** Writes and reads a task's claims. */
 final class ClaimFormat {
     /** Each is written as its ordinal. */
     private enum Kind {
@@ -88,7 +88,7 @@ final class ClaimFormat {
                         (own, net) -> out.writeList(TaskWriter.sorted(own, net.transitions())));
             case StateFormula.Deadlock _ -> write(Kind.DEADLOCK, List.of(), order, out);
             case StateFormula.Not not -> write(Kind.NOT, List.of(not.operand()), order, out);
-            case StateFormula.And and -> write(Kind.AND, and.operands(), order, out);
+            case StateFormula.And and -> out.write(KINDS.indexOf(Kind.AND)).writeUnordered(and.operands(), (operand, part) -> write(operand, order, part));
             case StateFormula.ExistsNext next -> write(Kind.EXISTS_NEXT, List.of(next.operand()), order, out);
             case StateFormula.ExistsUntil until ->
                 write(Kind.EXISTS_UNTIL, List.of(until.through(), until.goal()), order, out);

@@ -54,6 +54,10 @@ final class NetGraph {
         return places[index];
     }
 
+    int transition(int index) {
+        return transitions[index];
+    }
+
     /** Hangs a formula over this configuration's places below a vertex. */
     void addFormula(int parent, Formula formula) {
         switch (formula) {
@@ -135,7 +139,7 @@ final class NetGraph {
         operands.forEach(operand -> addFormula(vertex, operand));
     }
 
-    private void addSum(int parent, Formula.Sum sum, int side) {
+    void addSum(int parent, Formula.Sum sum, int side) {
         int vertex = addPart(parent, Role.SUM.hash(Hashes.of(side, sum.constant())));
         sum.places().forEach(place -> graph.addEdge(vertex, places[place], Role.SUM.hash()));
     }

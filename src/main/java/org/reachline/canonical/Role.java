@@ -20,7 +20,9 @@ enum Role {
     PUT,
     TEST,
     SOURCE,
-    TARGET;
+    TARGET,
+    CLAIM,
+    OPERAND;
 
     long hash() {
         return Hashes.mix(0, name().hashCode());

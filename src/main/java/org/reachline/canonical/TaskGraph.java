@@ -23,10 +23,13 @@ final class TaskGraph {
         }
         int[] switches =
                 task.model().switches().stream().mapToInt(this::addSwitch).toArray();
+        ClaimGraph claimGraph = new ClaimGraph(graph, nets);
+        int[] claims = task.claims().stream().mapToInt(claimGraph::add).toArray();
         int[] ranks = graph.canonicalRanks();
         return new TaskOrder(
                 Permutation.byRank(nets.stream().mapToInt(NetGraph::root).toArray(), ranks),
                 Permutation.byRank(switches, ranks),
+                Permutation.byRank(claims, ranks),
                 nets.stream().map(net -> net.order(ranks)).toList());
     }
 

@@ -51,7 +51,7 @@ final class TaskWriter {
         }
         out.write(model.switches().size());
         order.switches().reorder(model.switches()).forEach(change -> writeSwitch(change, order, out));
-        task.claims().forEach(claim -> ClaimFormat.write(claim, order, out));
+        order.claims().reorder(task.claims()).forEach(claim -> ClaimFormat.write(claim, order, out));
         return out.toBytes();
     }
 

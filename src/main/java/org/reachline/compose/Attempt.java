@@ -65,6 +65,11 @@ final class Attempt {
         return searching != null && !meter.inUpkeep();
     }
 
+    /** Whether it has still to find some reachable moments, and can tell how far it is. */
+    boolean unfinished() {
+        return !searched && !meter.inUpkeep();
+    }
+
     /** Whether it has found all reachable moments. */
     boolean searched() {
         return searched;
@@ -83,7 +88,7 @@ final class Attempt {
     Composition run(Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration) {
         Tuning tuning = workshop.tuning();
         try (meter) {
-            List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter));
+            List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter), meter);
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
             running = symbolic;
             Reachability reachability = new Reachability(symbolic);

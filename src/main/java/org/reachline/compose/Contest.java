@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.task.OptionalWork;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -197,7 +198,7 @@ final class Contest {
         Attempt challenger = new Attempt(workshop, attempt -> {
             report(attempt);
             // In a poor order, even the relations of a net can cost more than the whole task does in a good one.
-            if ((attempt.searching() || (layouts.byPlaces() && !attempt.searched())) && attempt.work() > trial.work()) {
+            if ((attempt.searching() || (layouts.byPlaces() && attempt.unfinished())) && attempt.work() > trial.work()) {
                 standings.record(trial.layout(), trial.work(), attempt.statesFound());
                 throw new Dismissed();
             }
@@ -206,10 +207,11 @@ final class Contest {
             return challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {}));
         } catch (Dismissed | SpaceLimitException _) {
             return null;
-        } catch (NoVerdictException failure) {
+        } catch (RuntimeException | VirtualMachineError failure) {
             if (polling) {
                 throw failure;
             }
+            OptionalWork.giveUp("a trial of another order", failure);
             return null;
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import org.reachline.compose.diagram.Meter;
+import org.reachline.markings.MarkingDiagram;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -26,15 +28,15 @@ final class Restoration {
     private final Map<Integer, KeptStates.Known> known;
     private final Map<Integer, DiagramLevel[]> moments = new TreeMap<>();
     private final Map<Integer, Share> shares = new HashMap<>();
+    private long unpackedBytes;
 
     Restoration(Map<Integer, KeptStates.Known> known) {
         this.known = known;
-        known.forEach((index, own) ->
-                moments.put(index, DiagramLevel.read(own.states().moments(), own.places())));
     }
 
     /** Returns the same levels, in the order of the known diagrams wherever that can be done. */
-    List<LevelLayout> arrange(Model model, List<LevelLayout> layouts) {
+    List<LevelLayout> arrange(Model model, List<LevelLayout> layouts, Meter meter) {
+        known.forEach((index, own) -> moments.put(index, unpack(own.states().moments(), own, meter)));
         Map<Integer, List<int[]>> orders = new TreeMap<>();
         moments.forEach((index, levels) -> orders.put(
                 index, Arrays.stream(levels).map(DiagramLevel::places).toList()));
@@ -48,12 +50,21 @@ final class Restoration {
             if (fit(levels, mode.layout().levels())) {
                 reachability.restore(
                         mode,
-                        load(task, mode, DiagramLevel.read(own.states().entered(), own.places())),
+                        load(task, mode, unpack(own.states().entered(), own, task.forest.meter)),
                         load(task, mode, levels));
                 shares.put(index, own.share());
             }
         });
         moments.clear();
+        task.forest.meter.free(unpackedBytes);
+        unpackedBytes = 0;
+    }
+
+    private DiagramLevel[] unpack(MarkingDiagram diagram, KeptStates.Known own, Meter meter) {
+        return DiagramLevel.read(diagram, own.places(), bytes -> {
+            meter.allocate(bytes);
+            unpackedBytes += bytes;
+        });
     }
 
     /** Returns the counts of a configuration that was loaded. */

@@ -1,5 +1,6 @@
 package org.reachline.markings;
 
+import java.util.function.LongConsumer;
 import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
 import org.reachline.store.NumberReader;
@@ -16,17 +17,27 @@ public record DiagramLevel(
     /** The nodes of a level are numbered from this on. On the top level it is the root, unless the diagram is empty. */
     public static final int FIRST_NODE = 1;
 
-    /** Returns the levels from the top down. {@code renumbered} gives each of the diagram's places its index in them. */
-    public static DiagramLevel[] read(MarkingDiagram diagram, int[] renumbered) {
+    private static final int BYTES_PER_EDGE = 2 * Integer.BYTES + Long.BYTES;
+
+    /**
+     * Returns the levels from the top down. {@code renumbered} gives each of the diagram's places its index in them.
+     * {@code memory} hears of the bytes that it is about to take, and may throw; or, as a negative number, of those that it has let go.
+     */
+    public static DiagramLevel[] read(MarkingDiagram diagram, int[] renumbered, LongConsumer memory) {
+        memory.accept(diagram.plainLength());
         NumberReader in = new NumberReader(Zstd.decompress(diagram.compressed(), diagram.plainLength()));
         DiagramLevel[] levels = new DiagramLevel[in.readInt()];
-        Arrays.setAll(levels, _ -> read(in, renumbered));
+        Arrays.setAll(levels, _ -> read(in, renumbered, memory));
+        memory.accept(-diagram.plainLength());
         return levels;
     }
 
-    private static DiagramLevel read(NumberReader in, int[] renumbered) {
-        int[] starts = new int[in.readInt() + 1];
-        int[] values = new int[in.readInt()];
+    private static DiagramLevel read(NumberReader in, int[] renumbered, LongConsumer memory) {
+        int nodes = in.readInt();
+        int edges = in.readInt();
+        memory.accept((long) Integer.BYTES * nodes + (long) BYTES_PER_EDGE * edges);
+        int[] starts = new int[nodes + 1];
+        int[] values = new int[edges];
         int[] children = new int[values.length];
         long[] weights = new long[values.length];
         for (int node = 1; node < starts.length; node++) {
@@ -42,6 +53,7 @@ public record DiagramLevel(
         int[] places = new int[in.readInt()];
         Arrays.setAll(places, _ -> renumbered[in.readInt()]);
         int valueCount = in.readInt();
+        memory.accept((long) Long.BYTES * valueCount * places.length);
         long[] table = new long[valueCount * places.length];
         Arrays.setAll(table, _ -> in.readLong());
         return new DiagramLevel(starts, values, children, weights, places, valueCount, table);

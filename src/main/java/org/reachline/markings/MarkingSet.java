@@ -1,5 +1,6 @@
 package org.reachline.markings;
 
+import java.util.function.LongConsumer;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,16 +30,21 @@ public final class MarkingSet {
 
     private final DiagramLevel[] levels;
     private final int placeCount;
+    private final LongConsumer memory;
 
     /** For each place, the first and the last level that give it tokens. */
     private final Map<Integer, Integer> firstLevels = new HashMap<>();
 
     private final Map<Integer, Integer> lastLevels = new HashMap<>();
 
-    /** {@code places} gives, for each place of the diagram's configuration, its index in questions and answers. */
-    public MarkingSet(MarkingDiagram diagram, int[] places) {
+    /**
+     * {@code places} gives, for each place of the diagram's configuration, its index in questions and answers.
+     * {@code memory} is that of {@link DiagramLevel#read}, and also hears of what each question takes.
+     */
+    public MarkingSet(MarkingDiagram diagram, int[] places, LongConsumer memory) {
+        this.memory = memory;
         placeCount = places.length;
-        levels = DiagramLevel.read(diagram, places);
+        levels = DiagramLevel.read(diagram, places, memory);
         for (int level = 0; level < levels.length; level++) {
             for (int place : levels[level].places()) {
                 firstLevels.putIfAbsent(place, level);
@@ -49,9 +55,15 @@ public final class MarkingSet {
 
     /** Returns a marking in which a formula holds. */
     public Optional<int[]> find(Formula formula) {
+        try (Question question = new Question()) {
+            return find(formula, question);
+        }
+    }
+
+    private Optional<int[]> find(Formula formula, Question question) {
         Formula open = PartialFormulas.fill(formula, Map.of(), _ -> false);
         int first = open.places().mapToInt(firstLevels::get).min().orElse(0);
-        Rest whole = new Question().at(first, open);
+        Rest whole = question.at(first, open);
         int[] edges = new int[levels.length];
         for (int node = ROOT; node < levels[first].nodes(); node++) {
             if (whole.find(node, edges)) {
@@ -67,11 +79,11 @@ public final class MarkingSet {
 
     /** Returns the number of states in whose markings a formula holds. */
     public BigInteger count(Formula formula) {
-        return levels[0].nodes() > ROOT
-                ? new Question()
-                        .at(0, PartialFormulas.fill(formula, Map.of(), _ -> false))
-                        .count(ROOT)
-                : BigInteger.ZERO;
+        try (Question question = new Question()) {
+            return levels[0].nodes() > ROOT
+                    ? question.at(0, PartialFormulas.fill(formula, Map.of(), _ -> false)).count(ROOT)
+                    : BigInteger.ZERO;
+        }
     }
 
     private int[] markingOf(int[] edges) {
@@ -86,7 +98,7 @@ public final class MarkingSet {
     }
 
     /** The rests of one formula, each once for each level. */
-    private final class Question {
+    private final class Question implements AutoCloseable {
         private final Map<Key, Rest> rests = new HashMap<>();
 
         private long bytes;
@@ -94,11 +106,17 @@ public final class MarkingSet {
         private record Key(int level, Formula formula) {}
 
         void charge(long moreBytes) {
+            memory.accept(moreBytes);
             bytes += moreBytes;
             if (bytes > MOST_BYTES_PER_QUESTION) {
                 throw new NoVerdictException(
                         NoVerdictException.Reason.OVER_BUDGET, "a formula is too intricate for the kept graph");
             }
+        }
+
+        @Override
+        public void close() {
+            memory.accept(-bytes);
         }
 
         Rest at(int level, Formula formula) {

@@ -13,6 +13,11 @@ public interface Scout extends AutoCloseable {
     /** No work is left. Returns the encoding with which the search should start again, if it should. */
     Optional<byte[]> encoding();
 
+    /** Whether the search's checkpoints so far can be loaded under that encoding. */
+    default boolean suitsCheckpoints() {
+        return false;
+    }
+
     @Override
     void close();
 }

@@ -1,5 +1,6 @@
 package org.reachline.task;
 
+import com.google.common.math.LongMath;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 import java.util.Objects;
@@ -53,8 +54,8 @@ public record Progress(
     /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
     public Progress plus(Progress other) {
         return new Progress(
-                states + other.states,
-                frontier + other.frontier,
+                LongMath.saturatedAdd(states, other.states),
+                LongMath.saturatedAdd(frontier, other.frontier),
                 other.cpuMillis > cpuMillis ? other.phase : phase,
                 cpuMillis + other.cpuMillis,
                 Math.max(usefulCores, other.usefulCores),

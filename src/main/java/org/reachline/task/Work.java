@@ -1,7 +1,9 @@
 package org.reachline.task;
 
+import com.google.common.math.LongMath;
+
 /**
- * What was really done to get an answer.
+ * What was really done to get an answer. Numbers of states stop at the largest {@code long}.
  *
  * @param savedMillis the processor time that it had taken to compute what came from the store instead
  */
@@ -31,11 +33,11 @@ public record Work(
 
     public Work plus(Work other) {
         return new Work(
-                exploredStates + other.exploredStates,
+                LongMath.saturatedAdd(exploredStates, other.exploredStates),
                 componentsBuilt + other.componentsBuilt,
                 componentsReused + other.componentsReused,
                 configurationsReused + other.configurationsReused,
-                resumedStates + other.resumedStates,
+                LongMath.saturatedAdd(resumedStates, other.resumedStates),
                 bytesSent + other.bytesSent,
                 savedMillis + other.savedMillis);
     }

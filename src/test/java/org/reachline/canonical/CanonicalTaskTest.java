@@ -1,5 +1,16 @@
 package org.reachline.canonical;
 
+import org.reachline.model.Property;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.property.PlainVerdicts;
+import org.reachline.testing.RandomClaims;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.MemoryPool;
+import org.reachline.store.Store;
+import org.reachline.compose.Composer;
+import java.util.Optional;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -68,6 +79,44 @@ final class CanonicalTaskTest {
         String model = "module M { place a = 1, b, c = 2 } configuration C { instance m : M invariant i : %s }";
         assertThat(bytes(Models.parse(model.formatted("m.a + m.b == m.c or (m.a and not m.b)"))))
                 .isEqualTo(bytes(Models.parse(model.formatted("(not m.b and m.a) or m.c == m.b + m.a"))));
+    }
+
+    @Test
+    void theOrderOfInstancesPropertiesAndTheirOperandsIsIgnored() {
+        String station = "module S { place idle = 1, busy  transition start : idle[0, 9] -> busy  transition end : busy -> idle }";
+        Task one = withClaims(station + """
+                configuration Run { instance a : S  instance b : S  instance c : S }
+                property p : live a
+                property q : AG (EF a.idle and EF b.busy)""");
+        Task other = withClaims(station + """
+                configuration Run { instance c : S  instance b : S  instance a : S }
+                property q : AG (EF b.busy and EF a.idle)
+                property p : live a""");
+
+        assertThat(CanonicalTask.of(one).bytes()).isEqualTo(CanonicalTask.of(other).bytes());
+    }
+
+    @Test
+    void verdictsComeBackInTheOrderOfTheClaims() {
+        Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 30));
+        int judged = 0;
+        for (int seed = 0; seed < 60; seed++) {
+            Task task = RandomClaims.task(seed);
+            CanonicalTask canonical = CanonicalTask.of(task);
+            Task reversed = new Task(task.model(), task.entries(), task.seeksStandstill(), task.seeksTimeLock(), task.claims().reversed());
+            assertThat(CanonicalTask.of(reversed).bytes()).as("seed %s", seed).isEqualTo(canonical.bytes());
+
+            Optional<Outcome> outcome = NoVerdictException.unlessOverBudget(
+                    () -> composer.compose(CanonicalTask.decode(canonical.bytes()), _ -> {}).outcome());
+            outcome.ifPresent(found -> PlainVerdicts.assertRight(task, canonical.restore(found).verdicts()));
+            judged += outcome.isPresent() ? 1 : 0;
+        }
+        assertThat(judged).isGreaterThan(20);
+    }
+
+    private static Task withClaims(String text) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        return new Task(parsed.model(), List.of(0), false, parsed.properties().stream().map(Property::claim).toList());
     }
 
     @Test

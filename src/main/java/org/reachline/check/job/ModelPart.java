@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -96,6 +97,20 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         return new Model(nets, model.switches(), model.rules(), model.initial());
     }
 
+    /** Returns those deadlocks, standstills and violations of the canonical task that a test accepts in the model's terms. */
+    List<Goal> goals(Predicate<Goal> accepted) {
+        List<Configuration> nets = CanonicalTask.decode(canonical.bytes()).model().configurations();
+        List<Goal> goals = new ArrayList<>();
+        for (int index = 0; index < nets.size(); index++) {
+            goals.add(new Goal(Goal.Kind.DEADLOCK, index, 0));
+            goals.add(new Goal(Goal.Kind.STANDSTILL, index, 0));
+            for (int invariant = 0; invariant < nets.get(index).invariants().size(); invariant++) {
+                goals.add(new Goal(Goal.Kind.INVARIANT, index, invariant));
+            }
+        }
+        return goals.stream().filter(goal -> accepted.test(lift(canonical.restore(goal)))).toList();
+    }
+
     /** Turns an answer to the canonical task into the model's terms. */
     PartAnswer lift(Answer answer, TraceBudget traces) {
         Outcome outcome = canonical.restore(answer.outcome());
@@ -153,11 +168,14 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         return witnesses.map(traces::admit).map(this::lift).toList();
     }
 
-    private Witness lift(Witness witness) {
-        Goal goal = witness.goal();
+    private Goal lift(Goal goal) {
         int index = goal.kind() == Goal.Kind.EXIT ? switches.get(goal.index()) : goal.index();
+        return new Goal(goal.kind(), configurations.get(goal.configuration()), index);
+    }
+
+    private Witness lift(Witness witness) {
         return new Witness(
-                new Goal(goal.kind(), configurations.get(goal.configuration()), index),
+                lift(witness.goal()),
                 witness.entry() == Witness.UNKNOWN_ENTRY ? Witness.UNKNOWN_ENTRY : configurations.get(witness.entry()),
                 witness.moves().stream().map(this::lift).toList(),
                 witness.path());

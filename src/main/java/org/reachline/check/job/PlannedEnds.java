@@ -91,6 +91,11 @@ final class PlannedEnds {
         return mayEnd.contains(configuration) ? judged.computeIfAbsent(witness, this::judge) : Optional.of(witness);
     }
 
+    /** Whether every standstill in a configuration is a finding. */
+    boolean isSurelyUnplanned(int configuration) {
+        return isJudged(configuration) && !mayEnd.contains(configuration);
+    }
+
     /**
      * Returns the standstills that are findings and that {@link #unplanned} does not show.
      *

@@ -47,7 +47,7 @@ final class GraphQuery {
     private final SightingLog sightings = new SightingLog();
 
     /** Throws {@link NoVerdictException} if the kept graph does not settle the task. */
-    GraphQuery(Task task, Numbering own, KeptGraph kept) {
+    GraphQuery(Task task, Numbering own, KeptGraph kept, UnpackedDiagrams unpacked) {
         this.task = task;
         this.kept = kept;
         keptModel = CanonicalTask.decode(kept.task()).model();
@@ -55,7 +55,7 @@ final class GraphQuery {
         renumbering = new Renumbering(kept.numbering(), own);
         keptWitnesses = Maps.uniqueIndex(kept.outcome().witnesses(), Witness::goal);
         shares = new Share[keptModel.configurations().size()];
-        compare();
+        compare(unpacked);
         for (int index = 0; index < shares.length; index++) {
             answer(index);
         }
@@ -96,7 +96,7 @@ final class GraphQuery {
         Map<ByteBuffer, Verdict> known = new HashMap<>();
         for (int index = 0; index < kept.claims().size(); index++) {
             Verdict verdict = kept.outcome().verdicts().get(index);
-            if (verdict.trace() == null || verdict.trace().path() != Witness.Path.NOT_FOUND) {
+            if (!verdict.equals(Verdict.UNDECIDED) && (verdict.trace() == null || verdict.trace().path() != Witness.Path.NOT_FOUND)) {
                 known.put(ByteBuffer.wrap(kept.claims().get(index)), verdict);
             }
         }
@@ -114,12 +114,11 @@ final class GraphQuery {
         return verdicts;
     }
 
-    private void compare() {
+    private void compare(UnpackedDiagrams unpacked) {
         ListMultimap<Integer, MarkingDiagram> diagrams =
                 Multimaps.index(kept.diagrams(), MarkingDiagram::configuration);
         List<List<Integer>> switches = task.model().switchesBySource();
         List<List<Integer>> keptSwitches = keptModel.switchesBySource();
-        Cache<MarkingDiagram, MarkingSet> unpacked = KeptMarkings.newCache();
         for (int next = 0; next < shares.length; next++) {
             int index = next;
             int own = renumbering.configuration(index);

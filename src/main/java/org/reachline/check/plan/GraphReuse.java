@@ -69,7 +69,7 @@ final class GraphReuse {
         return results.graph(Dynamics.of(task)).isPresent();
     }
 
-    /** Returns nothing if no graph is kept, or it does not settle the task. A lack of memory costs only traces. */
+    /** Returns nothing if no graph is kept, or it does not settle the task, or does not fit. An answer may lack traces. */
     Optional<Reading> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
         try {
@@ -86,8 +86,12 @@ final class GraphReuse {
     private Optional<Reading> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
         Tracing tracing = new Tracing(kept, run);
         try {
-            GraphQuery query = new GraphQuery(task, dynamics.numbering(), kept);
-            List<Verdict> verdicts = query.verdicts(dynamics.claims(), tracing::trace);
+            GraphQuery query;
+            List<Verdict> verdicts;
+            try (UnpackedDiagrams unpacked = new UnpackedDiagrams(memory)) {
+                query = new GraphQuery(task, dynamics.numbering(), kept, unpacked);
+                verdicts = query.verdicts(dynamics.claims(), tracing::trace);
+            }
             run.showSightings(query.sightings());
             List<Witness> witnesses = new ArrayList<>(query.witnesses());
             witnesses.addAll(tracing.trace(task, query.sightings()));

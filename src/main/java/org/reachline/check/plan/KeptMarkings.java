@@ -13,27 +13,15 @@ import org.reachline.model.Formula;
 
 /** One configuration's diagrams in a kept graph, which are unpacked when a question first needs them. Not thread-safe. */
 final class KeptMarkings {
-    /** Diagrams of this length take about 100 MB once they are unpacked. */
-    private static final long MOST_UNPACKED_LENGTH = 16 << 20;
-
     private final List<MarkingDiagram> diagrams;
     private final int[] places;
-    private final Cache<MarkingDiagram, MarkingSet> unpacked;
+    private final UnpackedDiagrams unpacked;
 
     /** {@code places} gives, for each place of the diagrams, the index that it has in questions and answers. */
-    KeptMarkings(List<MarkingDiagram> diagrams, int[] places, Cache<MarkingDiagram, MarkingSet> unpacked) {
+    KeptMarkings(List<MarkingDiagram> diagrams, int[] places, UnpackedDiagrams unpacked) {
         this.unpacked = unpacked;
         this.diagrams = diagrams;
         this.places = places;
-    }
-
-    /** Returns a cache for all the configurations of one query. */
-    static Cache<MarkingDiagram, MarkingSet> newCache() {
-        return CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .maximumWeight(MOST_UNPACKED_LENGTH)
-                .<MarkingDiagram, MarkingSet>weigher((diagram, _) -> diagram.plainLength())
-                .build();
     }
 
     /** Whether the kinds besides {@link Kind#ALL} are known. */
@@ -54,6 +42,6 @@ final class KeptMarkings {
     private Stream<MarkingSet> setsOf(Kind kind) {
         return diagrams.stream()
                 .filter(diagram -> (diagram.kind() == Kind.ALL_UNSORTED ? Kind.ALL : diagram.kind()) == kind)
-                .map(diagram -> unpacked.asMap().computeIfAbsent(diagram, _ -> new MarkingSet(diagram, places)));
+                .map(diagram -> unpacked.of(diagram, places));
     }
 }

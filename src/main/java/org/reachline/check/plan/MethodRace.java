@@ -56,7 +56,7 @@ final class MethodRace {
 
     /** The failures of a search that need not be those of a composition. */
     private static final Set<Reason> LACKS_OF_ROOM =
-            Set.of(Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET, Reason.TOO_MANY_PATHS);
+            Set.of(Reason.STATE_LIMIT, Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET, Reason.TOO_MANY_PATHS);
 
     private final PlannedRun run;
     private final Optional<Forecast> searchForecast;
@@ -217,7 +217,8 @@ final class MethodRace {
                 if (policy.compositionLeadsRetry(standing)) {
                     return;
                 }
-                run.outOfRoom().complete(lack.orElseThrow());
+                // More nodes would meet the same limit on states.
+                lack.filter(why -> why.reason() != Reason.STATE_LIMIT).ifPresent(run.outOfRoom()::complete);
                 long lastChanceMillis = Math.clamp(
                         LAST_CHANCE_FACTOR * standing.searchedMillis(),
                         LEAST_LAST_CHANCE_MILLIS,

@@ -16,7 +16,8 @@ import org.reachline.model.Transition;
 import org.reachline.task.Task;
 
 /**
- * Hashes each basic instance's own net, whatever its names, order and wiring. A hash only serves to tell users which
+ * Hashes each basic instance's own net, whatever its names, order and wiring. A task does not tell whether a condition
+ * is negated by its reader or by its source, so that counts as the reader's. A hash only serves to tell users which
  * module is new, and to find similar tasks; it never decides an answer.
  */
 final class ModuleHashes {
@@ -106,8 +107,8 @@ final class ModuleHashes {
         }
         for (Transition.Test test : transition.tests()) {
             Long own = places.get(test.place());
-            arcs += own == null ? 1 : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
+            arcs += own == null ? (test.atLeast() ? 1 : Hashes.of(1)) : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
         }
-        return Hashes.of(arcs, transition.triggers().size(), transition.needsAllTriggers() ? 1 : 0);
+        return Hashes.of(arcs, transition.triggers().size(), (transition.needsAllTriggers() ? 1 : 0) + (transition.anytime() ? 2 : 0));
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import org.reachline.task.OptionalWork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,8 @@ public final class Planner implements AutoCloseable {
     /** A quicker composition finds new paths, from its stored states, before the search for them is even compiled. */
     private static final long LEAST_COMPOSED_MILLIS = 10_000;
 
+    private static final String KEPT_GRAPH = "a kept graph";
+
     private final MemoryPool memory;
     private final StoredResults results;
     private final Composer composer;
@@ -90,10 +93,15 @@ public final class Planner implements AutoCloseable {
     /** Returns the stored answer, if there is one and the options allow it. May block. */
     public Optional<Answer> stored(byte[] task, CheckOptions options) {
         return mayShareResults(options)
-                ? results.outcome(task)
-                        .filter(_ -> !options.keepGraph() || graphs.isKept(CanonicalTask.decode(task)))
+                ? OptionalWork.attempt("a stored result", () -> results.outcome(task))
+                        .filter(_ -> !options.keepGraph() || hasKeptGraph(task))
                         .map(Answer::reusing)
                 : Optional.empty();
+    }
+
+    /** Whether the store has the graph of a task with the same dynamics. May block. */
+    public boolean hasKeptGraph(byte[] task) {
+        return OptionalWork.attempt(KEPT_GRAPH, () -> Optional.of(graphs.isKept(CanonicalTask.decode(task)))).orElse(false);
     }
 
     /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
@@ -157,7 +165,9 @@ public final class Planner implements AutoCloseable {
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
             Answer answer = answer(decoded, options, run);
-            return stored.join().orElseGet(() -> keep(task, answer, keepGraph, run));
+            return stored.join().orElseGet(() -> {
+ var _ = OptionalWork.run("storing an answer", () -> keep(task, answer, keepGraph, run));
+ return answer; });
         } catch (RuntimeException failure) {
             run.stopExploring();
             return stored.join().orElseThrow(() -> failure);
@@ -166,7 +176,7 @@ public final class Planner implements AutoCloseable {
 
     private Answer answer(Task task, CheckOptions options, PlannedRun run) {
         CompletableFuture<Map<String, Long>> lookUp =
-                CompletableFuture.supplyAsync(() -> results.unseenModules(ModuleHashes.of(task)), planners);
+                CompletableFuture.supplyAsync(() -> OptionalWork.attempt("the names of changed modules", () -> Optional.of(results.unseenModules(ModuleHashes.of(task)))).orElse(Map.of()), planners);
         Answer answer = switch (options.method()) {
             case COMPOSE ->
                 compose(task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
@@ -198,13 +208,16 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private Answer keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
+    private void keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
-        if (!outcome.knowsTimeLocks()
-                && !TimeLockProof.suspects(CanonicalTask.decode(task), outcome.shares())
-                        .isEmpty()) {
+        Task decoded = CanonicalTask.decode(task);
+        if (!outcome.knowsTimeLocks() && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
             // Memory was short, and a later check may have more.
-            return answer;
+            return;
+        }
+        if (answer.source() == Source.EXPLORED && outcome.complete()) {
+            // A stored path that does not replay would fail every later job. The other sources have been replayed.
+            PathCheck.verify(decoded, outcome);
         }
         boolean computed = answer.source() != Source.STORED;
         long cpuMillis =
@@ -213,13 +226,13 @@ public final class Planner implements AutoCloseable {
             results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
         }
         if (outcome.complete() && computed && (keepGraph || cpuMillis >= leastKeptMillis)) {
-            Executor writer = keepGraph ? Runnable::run : results::inBackground;
+            Executor thread = keepGraph ? Runnable::run : results::inBackground;
+            Executor writer = work -> thread.execute(() -> OptionalWork.run("keeping a graph", work));
             Supplier<List<MarkingDiagram>> markings = run.markings();
             writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
             run.composedGraph()
-                    .ifPresent(graph -> writer.execute(() -> stages.keep(CanonicalTask.decode(task), graph)));
+                    .ifPresent(graph -> writer.execute(() -> stages.keep(decoded, graph)));
         }
-        return answer;
     }
 
     private Answer choose(Task task, CheckOptions options, PlannedRun run) {
@@ -228,7 +241,7 @@ public final class Planner implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
         Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
         Supplier<Answer> race = () -> race(task, profile, forecast.join(), knownStates, options, run);
-        GraphReuse.Reading known = graphs.answer(task, run).orElse(null);
+        GraphReuse.Reading known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run))).orElse(null);
         if (known == null) {
             return race.get();
         }
@@ -262,7 +275,7 @@ public final class Planner implements AutoCloseable {
             PlannedRun run) {
         MethodRace race =
                 new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
-        Answer answer = race.decide(budget -> compose(task, known.get(), run, budget));
+        Answer answer = race.decide(budget -> composeFrom(known.get(), task, run, budget));
         run.stopExploring();
         if (answer.outcome().complete() && answer.restored().isEmpty()) {
             history.record(profile, race.forecast());
@@ -270,16 +283,29 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    /** The job confirms a time lock itself, and keeps the verdict if that is too hard for the interpreter. */
-    private static Composition verified(Task task, Composition composition) {
-        composition.outcome().witnesses().stream()
-                .filter(witness -> witness.goal().kind() != Goal.Kind.TIME_LOCK)
-                .forEach(new Witnesses(task.model(), new Interpreter(task.model()))::verify);
-        return composition;
+    private static Optional<GraphReuse.Reading> verified(Task task, Optional<GraphReuse.Reading> reading) {
+        reading.ifPresent(read -> PathCheck.verify(task, read.answer().outcome()));
+        return reading;
+    }
+
+    /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
+    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Task task, PlannedRun run, Budget budget) {
+        try {
+            return compose(task, known, run, budget);
+        } catch (RuntimeException | VirtualMachineError failure) {
+            if (known.isEmpty() || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
+                throw failure;
+            }
+            return compose(task, Map.of(), run, budget);
+        }
     }
 
     private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
-        Composition composition = run.unlessCancelled(() -> verified(task, composer.compose(task, budget, known)));
+        Composition composition = run.unlessCancelled(() -> {
+            Composition composed = composer.compose(task, budget, known);
+            PathCheck.verify(task, composed.outcome());
+            return composed;
+        });
         run.composed(composition.graph());
         Set<Integer> restored = composition.graph().restored();
         Work work = composition.outcome().work().plus(new Work(0, 0, 0, restored.size(), 0, 0));

@@ -1,5 +1,7 @@
 package org.reachline.check.plan;
 
+import java.util.Optional;
+import org.reachline.task.OptionalWork;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ final class StageReuse {
     /** Looks up all stages at once, and gives the known states of some configurations. The supplier may block. */
     Supplier<Map<Integer, KeptStates.Known>> lookUp(Task task, Executor executor) {
         List<CompletableFuture<Map<Integer, KeptStates.Known>>> stages = Stage.of(task).stream()
-                .map(stage -> CompletableFuture.supplyAsync(() -> known(stage), executor))
+                .map(stage -> CompletableFuture.supplyAsync(() -> OptionalWork.attempt("stored states", () -> Optional.of(known(stage))).orElse(Map.of()), executor))
                 .toList();
         return () -> {
             Map<Integer, KeptStates.Known> known = new HashMap<>();

@@ -60,12 +60,12 @@ final class StoredResults implements AutoCloseable {
 
     /** Tells whether a task with these dynamics has ended without its graph. */
     boolean wasUnkept(Dynamics dynamics) {
-        return store.get(Bytes.concat(UNKEPT, dynamics.bytes())).isPresent();
+        return pieces.get(Bytes.concat(UNKEPT, dynamics.bytes())).isPresent();
     }
 
-    /** The note has a key of its own, so that it never replaces a graph. */
+    /** The note has a key of its own, so that it never replaces a graph. Blocks until it is stored. */
     void noteUnkept(Dynamics dynamics) {
-        store.put(Bytes.concat(UNKEPT, dynamics.bytes()), new byte[0]);
+        pieces.put(Bytes.concat(UNKEPT, dynamics.bytes()), new byte[0]);
     }
 
     Optional<StageReuse.KeptStage> stage(Stage stage) {

@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import org.reachline.task.OptionalWork;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,8 @@ import org.reachline.store.Store;
  */
 final class TaskHistory implements AutoCloseable {
     private static final byte[] KIND = "history 1 ".getBytes(StandardCharsets.US_ASCII);
+
+    private static final String WHAT = "the history of similar tasks";
 
     /** A composition that is quicker needs no forecast: it would go first anyway. */
     private static final long LEAST_COMPOSED_MILLIS = 50;
@@ -66,7 +69,7 @@ final class TaskHistory implements AutoCloseable {
     /** Adds a task in the background. */
     void record(TaskProfile profile, Forecast took) {
         if (!took.composed() || took.cpuMillis() >= LEAST_COMPOSED_MILLIS) {
-            writer.execute(() -> add(new Entry(profile, took)));
+            writer.execute(() -> OptionalWork.run(WHAT, () -> add(new Entry(profile, took))));
         }
     }
 
@@ -98,8 +101,8 @@ final class TaskHistory implements AutoCloseable {
     }
 
     private List<Entry> read(TaskProfile profile) {
-        return store.getLatest(key(profile))
-                .map(bytes -> Cbor.read(bytes, Entries.class).entries())
+        return OptionalWork.attempt(WHAT, () -> store.getLatest(key(profile))
+                .map(bytes -> Cbor.read(bytes, Entries.class).entries()))
                 .orElse(List.of());
     }
 

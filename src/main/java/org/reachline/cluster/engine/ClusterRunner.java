@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import java.util.function.Consumer;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -30,6 +31,9 @@ import org.reachline.task.Witness;
  * Thread-safe.
  */
 final class ClusterRunner implements TaskRunner {
+    /** The scope in which a job asks again if it wants a task's graph, and has joined a run that did not keep it. */
+    private static final String KEEPING_GRAPH = "keeping the graph";
+
     private final String job;
     private final Engine.TaskRequests requests;
     private final Planner planner;
@@ -53,7 +57,7 @@ final class ClusterRunner implements TaskRunner {
         lookups.execute(() -> {
             try {
                 planner.stored(task, options)
-                        .ifPresentOrElse(run.answer::complete, () -> run.ask(specOf(task, options, scope)));
+                        .ifPresentOrElse(run.answer::complete, () -> run.ask(task, options, scope));
             } catch (RuntimeException | Error failure) {
                 run.fail(failure);
             }
@@ -98,12 +102,22 @@ final class ClusterRunner implements TaskRunner {
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
-        synchronized void ask(TaskSpec task) {
+        void ask(byte[] task, CheckOptions options, String scope) {
+            ask(specOf(task, options, scope), reply -> {
+                Answer given = answerOf(reply);
+                if (reply.shared() && options.keepGraph() && scope.isEmpty() && !planner.hasKeptGraph(task)) {
+                    ask(task, options, KEEPING_GRAPH);
+                } else {
+                    answer.complete(given);
+                }
+            });
+        }
+
+        private synchronized void ask(TaskSpec task, Consumer<Order.Reply> onReply) {
             if (!answer.isDone()) {
                 asked = Optional.of(task.run());
                 var _ = requests.ask(task, confirmed)
-                        .thenApplyAsync(ClusterRunner::answerOf, lookups)
-                        .thenAccept(answer::complete)
+                        .thenAcceptAsync(onReply, lookups)
                         .exceptionally(failure -> {
                             fail(failure);
                             return null;

@@ -19,7 +19,7 @@ public record TaskSpec(String run, Packed task, CheckOptions options, Estimate e
                 .newHasher()
                 .putInt(task.length)
                 .putBytes(task)
-                .putBytes(Cbor.write(options))
+                .putBytes(Cbor.write(options.decisive()))
                 .putString(scope, UTF_8)
                 .hash()
                 .toString();

@@ -50,6 +50,8 @@ final class Balancer {
     private final Session session;
     private final long startNanos;
     private final Optional<Stretches> stretches;
+    private final boolean outgrewNode;
+    private boolean hasOtherNodes;
     private Order.Assign current;
     private long memoryBytes;
     private long wideNanos;
@@ -59,7 +61,8 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Stretches> stretches) {
+    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Stretches> stretches, boolean outgrewNode) {
+        this.outgrewNode = outgrewNode;
         this.stretches = stretches;
         this.session = session;
         current = new Order.Assign(1, owners, map);
@@ -74,7 +77,8 @@ final class Balancer {
         return current;
     }
 
-    void observe(long pendingWork, long heldBytes) {
+    void observe(long pendingWork, long heldBytes, long memberNodes) {
+        hasOtherNodes = memberNodes > 1 || !session.plan().spares().isEmpty();
         long now = session.nanoTime();
         peakPending =
                 Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
@@ -97,7 +101,11 @@ final class Balancer {
      * for its memory. A chain does not spread for that, and goes to disk.
      */
     boolean needsAllMembers() {
-        return isLarge() && (stretches.isPresent() || peakPending >= SpillPolicy.CHAIN_FRONTIER);
+        return isLarge() && canSpread();
+    }
+
+    boolean canSpread() {
+        return stretches.isPresent() || peakPending >= SpillPolicy.CHAIN_FRONTIER;
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
@@ -194,15 +202,16 @@ final class Balancer {
     /** The allocator also counts what else a node holds, such as a composition, so it may act this early. */
     private boolean isLarge() {
         double fill = (double) memoryBytes / session.environment().memory().limitBytes();
-        return !session.plan().spares().isEmpty() && fill > Demand.MEMORY_FILL / 2;
+        return outgrewNode || (hasOtherNodes && fill > Demand.MEMORY_FILL / 2);
     }
 
     private boolean isLong(long nanos) {
         return nanos > LEAST_PART_UNMOVED * (session.nanoTime() - startNanos);
     }
 
+    /** A search that is filling its nodes cannot wait for that. */
     private boolean paidForPause() {
-        return sinceSurveyNanos() >= 2 * pauseNanos;
+        return needsAllMembers() || sinceSurveyNanos() >= 2 * pauseNanos;
     }
 
     private long sinceSurveyNanos() {

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,7 +32,7 @@ import org.reachline.task.Witness;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost, or from the beginning if the encoding is outgrown or {@link Scouting} finds a better one. A {@link SearchController}
+ * turn out to be lost, or from the beginning if the encoding is outgrown. It also starts new ones if {@link Scouting} finds a better encoding. A {@link SearchController}
  * takes them to the counts, and {@link AfterCount} on
  * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a
  * verdict. With a core to spare, it begins on those paths during the search.
@@ -57,6 +58,8 @@ public final class Coordinator extends Actor {
     private long heardNanos;
     private boolean proofTried;
     private boolean searching = true;
+    private boolean outgrewNode;
+    private @Nullable SearchController controller;
     private @Nullable Runnable restart;
     private @Nullable AfterCount afterCount;
     private @Nullable Paths paths;
@@ -113,18 +116,21 @@ public final class Coordinator extends Actor {
         }
         roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
-        scouting.allow(!spill.spilling());
+        scouting.allow(!spill.spilling(), !manifest.ranges().isEmpty());
         Optional<Integer> planned =
                 session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners);
         int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
-        int workers = options.spread() > 0 || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : planned.orElse(1);
+        int workers = options.spread() > 0 || outgrewNode || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : planned.orElse(1);
         roster.enlist(
                 handle.members(),
                 workers,
-                () -> new SearchController(session, options, parts, manifest).start(manifest, recovery.patience()));
+                () -> {
+                    controller = new SearchController(session, options, parts, manifest, outgrewNode);
+                    controller.start(manifest, recovery.patience());
+                });
     }
 
     private void record(Status status) {
@@ -193,9 +199,19 @@ public final class Coordinator extends Actor {
         if (scouting.advance()) {
             return 0;
         }
-        scouting.betterEncoding().ifPresent(better -> restartWith(() -> startFrom(ledger.newStart(better))));
+        scouting.betterEncoding().ifPresent(this::changeTo);
         boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
+    }
+
+    /** A search that has come far goes on from a checkpoint, and waits for one if it has none. */
+    private void changeTo(byte[] better) {
+        if (scouting.mayStartAfresh()) {
+            restartWith(() -> startFrom(ledger.newStart(better)));
+        } else if (scouting.suitsCheckpoints() && !checkpoints.committed().isEmpty()) {
+            restartWith(() -> recovery.findNewest(saved -> startFrom(
+                    Arrays.equals(saved.encoding(), ledger.encoding()) ? ledger.goOnFrom(saved, better) : ledger.newStart(better))));
+        }
     }
 
     private Paths paths() {
@@ -224,7 +240,7 @@ public final class Coordinator extends Actor {
             paths().close();
         }
         List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
-        List<Sighting> goals = complete ? ledger.sightings() : ledger.faults().subList(0, 1);
+        List<Sighting> goals = complete ? ledger.sightings() : ledger.faults(options.passedOver()).subList(0, 1);
         List<Witness> timeLocks = Objects.requireNonNullElse(found.timeLocks(), List.of());
         trace(goals, Long.MAX_VALUE, witnesses -> {
             leave();
@@ -256,8 +272,7 @@ public final class Coordinator extends Actor {
         failure.sightings().forEach(ledger::add);
         if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
                 && failure.sender() != Seat.COORDINATOR
-                && session.space().task().claims().isEmpty()
-                && spill.ranOutOfMemory(handle.progress())) {
+                && findsMoreMemory()) {
             restartWith(() -> recovery.findNewest(this::startFrom));
             return;
         }
@@ -267,6 +282,18 @@ public final class Coordinator extends Actor {
         noVerdict = explained;
         paths().close();
         trace(ledger.sightings(), MOST_VISITS_AFTER_FAILURE, witnesses -> giveUp(explained.withWitnesses(witnesses)));
+    }
+
+    /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
+    private boolean findsMoreMemory() {
+        if (scouting.yieldMemory()) {
+            return true;
+        }
+        if (!outgrewNode && !spill.spilling() && afterCount == null && controller != null && controller.leavesNodesEmpty()) {
+            outgrewNode = true;
+            return true;
+        }
+        return session.space().task().claims().isEmpty() && spill.ranOutOfMemory(handle.progress());
     }
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */

@@ -98,10 +98,10 @@ final class Ledger {
         return sightings.count();
     }
 
-    /** Returns the sightings of deadlocks and violations. */
-    List<Sighting> faults() {
+    /** Returns the sightings of deadlocks and violations, but for some. */
+    List<Sighting> faults(List<Goal> passedOver) {
         return sightings.list().stream()
-                .filter(sighting -> sighting.goal().kind() != Goal.Kind.EXIT)
+                .filter(sighting -> sighting.goal().kind() != Goal.Kind.EXIT && !passedOver.contains(sighting.goal()))
                 .toList();
     }
 
@@ -183,6 +183,22 @@ final class Ledger {
                 0,
                 List.of(),
                 0,
+                networkBytes,
+                busyNanos,
+                true);
+    }
+
+    /** Returns a checkpoint of this run as one of another encoding, which divides the markings in its own way. */
+    Manifest goOnFrom(Manifest saved, byte[] encoding) {
+        return new Manifest(
+                saved.ranges(),
+                List.of(),
+                encoding,
+                new byte[0],
+                saved.states(),
+                saved.pendingWork(),
+                saved.sightings(),
+                Math.min(resumedStates(), saved.states()),
                 networkBytes,
                 busyNanos,
                 true);

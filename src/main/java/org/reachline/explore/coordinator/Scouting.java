@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.task.OptionalWork;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,9 @@ import org.reachline.shard.Scout;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Progress;
 
-/** Runs a {@link Scout} beside a search that stays narrow, once after each start. Used by the coordinator's thread. */
+/**
+ * Runs a {@link Scout} beside a search that stays narrow, once after each start. The search goes on if the scout fails. Used by the coordinator's thread.
+ */
 final class Scouting {
     /** Most searches are over or wide by then. */
     private static final long AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -19,10 +22,17 @@ final class Scouting {
     /** The search has the first claim on the memory. */
     private static final long LEAST_FREE_BYTES = 128 << 20;
 
+    /** The search takes at least about this long for each owner that its stretches could use. */
+    private static final long NANOS_PER_USEFUL_OWNER = TimeUnit.SECONDS.toNanos(1);
+
     private final Session session;
     private final Ledger ledger;
     private final Handle handle;
     private boolean allowed;
+    private boolean restored;
+    private boolean suitsCheckpoints;
+    private boolean yielded;
+    private long mostDroppedNanos;
     private @Nullable Scout scout;
     private Optional<byte[]> better = Optional.empty();
 
@@ -32,15 +42,16 @@ final class Scouting {
         this.handle = handle;
     }
 
-    /** The search starts. */
-    void allow(boolean mayScout) {
-        allowed = mayScout;
+    /** The search starts, perhaps from a checkpoint. */
+    void allow(boolean mayScout, boolean fromCheckpoint) {
+        restored = fromCheckpoint;
+        allowed = mayScout && !yielded;
     }
 
     /** Does a bounded amount of work, and returns whether more can be done now. */
     boolean advance() {
         Progress progress = handle.progress();
-        if (progress.phase() == Progress.Phase.COUNTING) {
+        if (progress.phase() == Progress.Phase.COUNTING || (better.isPresent() && !mayStartAfresh() && !suitsCheckpoints)) {
             stop();
         }
         if (!allowed
@@ -49,6 +60,13 @@ final class Scouting {
                 || ledger.busyNanos() < AFTER_NANOS) {
             return false;
         }
+        if (!OptionalWork.run("the search for stretches", () -> scoutOn(progress))) {
+            stop();
+        }
+        return true;
+    }
+
+    private void scoutOn(Progress progress) {
         MemoryPool memory = session.environment().memory();
         if (scout == null
                 && progress.frontier() <= WIDEST_FRONTIER
@@ -59,17 +77,36 @@ final class Scouting {
             stop();
         } else if (!scout.advance()) {
             Optional<byte[]> encoding = scout.encoding();
+            suitsCheckpoints = scout.suitsCheckpoints();
             stop();
             better = encoding;
-            better.flatMap(session.space()::stretches).ifPresent(found -> ledger.expectCores(found.usefulOwners()));
+            better.flatMap(session.space()::stretches).ifPresent(found -> {
+                ledger.expectCores(found.usefulOwners());
+                mostDroppedNanos = 2 * ledger.busyNanos() + NANOS_PER_USEFUL_OWNER * found.usefulOwners();
+            });
         }
-        return true;
+    }
+
+    /** The search lacks memory. Returns whether a scout held some, and then scouts no more. */
+    boolean yieldMemory() {
+        boolean held = scout != null;
+        yielded |= held;
+        return held;
     }
 
     /** Returns the encoding to start again with, once the search has the cores to gain by it. */
     Optional<byte[]> betterEncoding() {
         return better.filter(_ ->
                 handle.members().stream().mapToInt(Assignment.Member::threads).sum() > 1);
+    }
+
+    /** Whether the better encoding may be used from the start, since that drops little, and nothing that was restored. */
+    boolean mayStartAfresh() {
+        return !restored && ledger.busyNanos() <= mostDroppedNanos;
+    }
+
+    boolean suitsCheckpoints() {
+        return suitsCheckpoints;
     }
 
     void stop() {

@@ -80,14 +80,14 @@ final class SearchController {
         void stopped();
     }
 
-    /** The roster has a ready worker. */
-    SearchController(Session session, CheckOptions options, Parts parts, Manifest from) {
+    /** The roster has a ready worker. {@code outgrewNode} tells that the states are known not to fit on few nodes. */
+    SearchController(Session session, CheckOptions options, Parts parts, Manifest from, boolean outgrewNode) {
         this.session = session;
         this.options = options;
         this.parts = parts;
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
         balancer =
-                new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches);
+                new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, outgrewNode);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
@@ -147,7 +147,7 @@ final class SearchController {
         phase = Progress.Phase.SEARCHING;
         boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
         poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, status -> {
-            if (options.failFast() && !parts.ledger().faults().isEmpty()) {
+            if (options.failFast() && !parts.ledger().faults(options.passedOver()).isEmpty()) {
                 parts.finish().stopped();
             } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
                 poller.settle(cut -> {
@@ -173,8 +173,17 @@ final class SearchController {
                 == parts.roster().ready().size();
     }
 
+    /** Whether the search could spread, and some members hold none of its states. */
+    boolean leavesNodesEmpty() {
+        return balancer.canSpread() && Seat.nodesOf(balancer.current().owners()).size() < memberNodes();
+    }
+
+    private long memberNodes() {
+        return parts.handle().members().stream().filter(member -> member.threads() > 0).count();
+    }
+
     private void observe(Status status) {
-        balancer.observe(status.pendingWork(), status.memoryBytes());
+        balancer.observe(status.pendingWork(), status.memoryBytes(), memberNodes());
         if (parts.spill().spilling() && !moving) {
             parts.ledger().keepCount();
         }

@@ -1,5 +1,7 @@
 package org.reachline.shard.timed;
 
+import java.util.function.BiConsumer;
+import org.reachline.task.MemoryAccount;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -55,24 +57,29 @@ final class DepthScout implements Scout {
     /** Smaller regions would lose more by their borders than still more owners gain. */
     private static final int AMPLE_OWNERS = 40;
 
+    private final int firstGenerosity;
     private final int portion;
     private final int legSteps;
     private final Supplier<ClockSetShards> newTables;
     private final List<ClockSetShards> tables = new ArrayList<>();
+    private final MemoryAccount memory;
     private final Lap lap;
     private final RegionFinder finder;
     private MarkingCodec codec;
     private int legs;
+    private long lapBytes;
     private @Nullable SeedTrial trial;
     private Optional<byte[]> encoding = Optional.empty();
 
-    DepthScout(MarkingCodec codec, int portion, Supplier<ClockSetShards> newTables) {
+    DepthScout(MarkingCodec codec, int portion, MemoryAccount memory, Supplier<ClockSetShards> newTables) {
+        this.memory = memory;
         this.codec = codec;
+        firstGenerosity = codec.generosity();
         this.portion = portion;
         this.newTables = newTables;
         legSteps = Math.ceilDiv(portion, WORK_PER_LEG_STEP);
         lap = new Lap(codec.nets(), legSteps);
-        finder = new RegionFinder(codec.order());
+        finder = new RegionFinder(codec.order(), memory);
     }
 
     @Override
@@ -92,21 +99,28 @@ final class DepthScout implements Scout {
     private boolean takeNextStep() {
         if (legs < FIRST_LEGS) {
             legs++;
-            lap.advance(finder::add);
+            walkOneLeg(finder::add);
             return !lap.hasEnded();
         }
         if (trial == null) {
-            trial = new SeedTrial(openTables(), openTables(), portion);
+            trial = new SeedTrial(openTables(), openTables(), portion, memory);
         }
         if (!trial.succeeded()) {
             return trial.advance() || (trial.succeeded() && trial.workPerStep() >= LEAST_WORK_PER_STEP);
         }
         if (!lap.hasEnded()) {
-            lap.advance((_, _) -> {});
+            walkOneLeg((_, _) -> {});
             return true;
         }
         encoding = plan(trial).map(seeding -> new SetEncoding(codec.generosity(), seeding).toBytes());
         return false;
+    }
+
+    private void walkOneLeg(BiConsumer<State, State> moves) {
+        lap.advance(moves);
+        long moreBytes = Math.max(0, lap.bytes() - lapBytes);
+        memory.take(moreBytes);
+        lapBytes += moreBytes;
     }
 
     private ClockSetShards openTables() {
@@ -175,8 +189,14 @@ final class DepthScout implements Scout {
     }
 
     @Override
+    public boolean suitsCheckpoints() {
+        return codec.generosity() == firstGenerosity;
+    }
+
+    @Override
     public void close() {
         tables.forEach(ClockSetShards::close);
         tables.clear();
+        memory.close();
     }
 }

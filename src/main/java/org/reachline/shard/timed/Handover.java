@@ -89,7 +89,7 @@ final class Handover implements ClockSets.Roots {
                     newWriter(),
                     pieceBytes(),
                     (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
-            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece)));
+            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), graph.codec().hasRegions()));
             bytes -= piece.markings().length;
             if (cutter.isDone()) {
                 memory.free(leaving.remove().table.cells);
@@ -132,7 +132,7 @@ final class Handover implements ClockSets.Roots {
                 tables.remove();
             }
         }
-        return TablePiece.toBatch(pieces);
+        return TablePiece.toBatch(pieces, graph.codec().hasRegions());
     }
 
     /** Writes the cursor's present marking, and some that follow. */

@@ -28,6 +28,10 @@ final class Lap {
     private static final int MOST_SAMPLES = 1 << 13;
     private static final int MOST_SAMPLED_PLACES = 1 << 19;
 
+    private static final int BYTES_PER_MARK = 16;
+    private static final int BYTES_PER_SAMPLE = 64;
+    private static final int BYTES_PER_PLACE = Integer.BYTES + Long.BYTES;
+
     private final RandomWalk walk;
     private final int legSteps;
     private final LongOpenHashSet marks = new LongOpenHashSet();
@@ -69,13 +73,21 @@ final class Lap {
         if (isNew) {
             samples.addAll(ofLeg);
         }
-        if (samples.size()
-                > Math.min(MOST_SAMPLES, MOST_SAMPLED_PLACES / walk.state().marking().length)) {
+        long sampledPlaces = samples.stream().mapToLong(sample -> sample.marking().length).sum();
+        if (samples.size() > MOST_SAMPLES || sampledPlaces > MOST_SAMPLED_PLACES) {
             samples = new ArrayList<>(IntStream.range(0, samples.size() / 2)
                     .mapToObj(index -> samples.get(2 * index + 1))
                     .toList());
             stepsPerSample *= 2;
         }
+    }
+
+    /** Returns about how much memory its marks and samples take. */
+    long bytes() {
+        return (long) BYTES_PER_MARK * marks.size()
+                + samples.stream()
+                        .mapToLong(sample -> BYTES_PER_SAMPLE + (long) BYTES_PER_PLACE * sample.marking().length)
+                        .sum();
     }
 
     /** Returns about how many steps its new legs had. */

@@ -101,10 +101,12 @@ final class Router implements ClockSets.Roots {
     }
 
     void absorb(byte[] batch) {
-        if (TablePiece.areIn(batch)) {
+        if (!TablePiece.areIn(batch)) {
+            routeAll(batch);
+        } else if (TablePiece.areOfRegions(batch) == codec.hasRegions()) {
             TablePiece.readAll(batch).forEach(this::absorb);
         } else {
-            routeAll(batch);
+            TablePiece.readAll(batch).forEach(piece -> routeAll(piece.markings()));
         }
     }
 
@@ -170,7 +172,7 @@ final class Router implements ClockSets.Roots {
 
     void drain(Shards.Outlet outlet) {
         for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
-            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece)));
+            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), codec.hasRegions()));
         }
         handover.drain(outlet);
         outbox.drain(outlet);

@@ -1,5 +1,6 @@
 package org.reachline.shard.timed;
 
+import org.reachline.task.MemoryAccount;
 import static org.reachline.clocks.Sets.EMPTY;
 
 import java.util.ArrayList;
@@ -39,12 +40,14 @@ final class SeedTrial {
     private final ClockSetShards whole;
     private final ClockSetShards seeded;
     private final int portion;
+    private final MemoryAccount memory;
     private long work;
     private long seededWork;
     private int fullInARow;
 
     /** The tables are empty, and each call of their {@code expand} does about a {@code portion} of work. */
-    SeedTrial(ClockSetShards whole, ClockSetShards seeded, int portion) {
+    SeedTrial(ClockSetShards whole, ClockSetShards seeded, int portion, MemoryAccount memory) {
+        this.memory = memory;
         this.whole = whole;
         this.seeded = seeded;
         this.portion = portion;
@@ -69,6 +72,7 @@ final class SeedTrial {
         if (path.size() == SEED_STEP) {
             seeded.add(walk.state());
         }
+        memory.take((long) Integer.BYTES * front.length);
         path.add(front);
         walk.step();
         if (path.size() > 2 * SEED_STEP) {

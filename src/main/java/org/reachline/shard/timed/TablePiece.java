@@ -26,8 +26,13 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         return batch[0] == 0 && batch[1] == 0;
     }
 
-    static byte[] toBatch(List<TablePiece> pieces) {
-        NumberWriter out = new NumberWriter().write(0).write(0);
+    /** Whether the groups of a batch of pieces are regions. A checkpoint may be from before its search got those. */
+    static boolean areOfRegions(byte[] batch) {
+        return batch[2] != 0;
+    }
+
+    static byte[] toBatch(List<TablePiece> pieces, boolean ofRegions) {
+        NumberWriter out = new NumberWriter().write(0).write(0).write(ofRegions);
         pieces.forEach(piece -> piece.write(out));
         return out.toBytes();
     }
@@ -36,6 +41,7 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         NumberReader in = new NumberReader(batch);
         in.readInt();
         in.readInt();
+        in.readFlag();
         List<TablePiece> pieces = new ArrayList<>();
         while (!in.atEnd()) {
             pieces.add(new TablePiece(in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes()));

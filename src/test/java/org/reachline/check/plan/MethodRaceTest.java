@@ -97,7 +97,7 @@ final class MethodRaceTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"OUT_OF_MEMORY", "DISK_FULL", "OVER_BUDGET"})
+    @EnumSource(names = {"STATE_LIMIT", "OUT_OF_MEMORY", "DISK_FULL", "OVER_BUDGET"})
     void compositionMayStillAnswerWhatExplorationHasNoRoomFor(Reason reason) {
         exploration.outcome().completeExceptionally(new NoVerdictException(reason, "full"));
         assertThat(race.decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
@@ -209,6 +209,15 @@ final class MethodRaceTest {
         exploration.progress = Progress.NONE;
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.OUT_OF_MEMORY, "full"));
         assertThat(race(forecast).decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
+    }
+
+    @Test
+    void aLineThatWasSearchedIsComposedOnceItHasMoreStatesThanASearchMay() {
+        exploration.outcome().completeExceptionally(new NoVerdictException(Reason.STATE_LIMIT, "too many"));
+
+        assertThat(race(Optional.of(new Forecast(false, 50_000, 40))).decide(budget -> pollThenAnswer(budget, 0)))
+                .isEqualTo(COMPOSED);
+        assertThat(run.outOfRoom()).isNotDone();
     }
 
     @Test

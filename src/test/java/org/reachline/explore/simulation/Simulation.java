@@ -28,7 +28,9 @@ final class Simulation {
 
     final SplittableRandom random;
     final Timeline timeline;
-    final SmallSpace space;
+    /** A test may replace it before it starts an attempt. */
+    SmallSpace space;
+
     final Limits limits;
     final List<Peer> peers;
     final SimulatedCatalog catalog = new SimulatedCatalog(this);

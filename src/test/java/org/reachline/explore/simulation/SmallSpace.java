@@ -1,5 +1,7 @@
 package org.reachline.explore.simulation;
 
+import java.util.function.Function;
+import java.util.function.BiFunction;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +26,7 @@ import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 
 /** The real ways to hold states, in portions so small that a small model takes many steps and keeps many owners busy. */
-record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds, boolean scouts)
+record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds, BiFunction<byte[], MemoryPool, Optional<Scout>> scouts)
         implements StateSpace {
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
     static SmallSpace of(Task task, long bytesPerState, boolean scouts, SplittableRandom random) {
@@ -40,7 +42,13 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
         long demand = bytesPerState > 0 && untimed.isPresent()
                 ? bytesPerState * statesOf(task) / statesOf(untimed.get())
                 : bytesPerState;
-        return new SmallSpace(real, 1 << random.nextInt(3), demand, random.nextBoolean(), scouts);
+        return new SmallSpace(real, 1 << random.nextInt(3), demand, random.nextBoolean(),
+                // Smaller portions would make its walks too short to tell anything.
+                scouts && real instanceof ClockSetSpace ? new ClockSetSpace(task, new Portions(128, 128))::scout : (_, _) -> Optional.empty());
+    }
+
+    SmallSpace scoutingBy(Function<MemoryPool, Scout> scout) {
+        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, (_, memory) -> Optional.of(scout.apply(memory)));
     }
 
     private static long statesOf(Task task) {
@@ -72,12 +80,9 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
         return DemandingShards.of(real.newShards(encoding, memory, seed), memory, bytesPerState);
     }
 
-    /** Smaller portions would make its walks too short to tell anything. */
     @Override
     public Optional<Scout> scout(byte[] encoding, MemoryPool memory) {
-        return scouts && real instanceof ClockSetSpace
-                ? new ClockSetSpace(task(), new Portions(128, 128)).scout(encoding, memory)
-                : Optional.empty();
+        return scouts.apply(encoding, memory);
     }
 
     @Override

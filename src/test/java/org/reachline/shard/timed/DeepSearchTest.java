@@ -1,5 +1,10 @@
 package org.reachline.shard.timed;
 
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.symbolic.marking.RegionFinder;
+import org.reachline.task.MemoryAccount;
+import java.util.stream.Collectors;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -79,6 +84,29 @@ class DeepSearchTest {
     void setsThatFillSlowlyGetNoSeeds() {
         Task task = line("place age = 1 transition service : age[100000, 100000] -> age");
         assertThat(scout(new ClockSetSpace(task, PORTIONS))).isEmpty();
+    }
+
+    @Test
+    void aWalkMayStayInAConfigurationWithoutPlaces() {
+        Task task = Task.of(Models.parse("configuration Off { } switch idle : Off -> Off"));
+        assertThat(scout(new ClockSetSpace(task, PORTIONS))).isEmpty();
+    }
+
+    @Test
+    void regionsOfManyPlacesAreFoundWithinAnAccount() {
+        int places = 3_000;
+        Nets nets = new Nets(Task.of(Models.parse(IntStream.range(0, places)
+                .mapToObj(n -> "place p%d = %d transition t%1$d : p%1$d[1, 1] -> p%d\n".formatted(n, n == 0 ? 1 : 0, (n + 1) % places))
+                .collect(Collectors.joining("", "module Ring {", "} configuration C { instance ring : Ring }")))));
+        // A number for each place and each step would take 72 MB.
+        MemoryAccount memory = new MemoryAccount(new MemoryPool(4 << 20));
+        RegionFinder finder = new RegionFinder(new MarkingCodec(nets, 0).order(), memory);
+        new Lap(nets, 2 * places).advance(finder::add);
+
+        long[] weights = finder.find(1 << 14).weights();
+
+        assertThat(Arrays.stream(weights).distinct()).as("one token goes round").hasSize(1);
+        assertThat(memory.heldBytes()).isGreaterThan(places);
     }
 
     @Test

@@ -1,0 +1,56 @@
+package org.reachline.check.plan;
+
+import org.reachline.model.Move;
+import java.util.List;
+import static com.google.common.base.Preconditions.checkState;
+
+import org.reachline.check.Witnesses;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Claim;
+import org.reachline.model.State;
+import org.reachline.property.TraceCheck;
+import org.reachline.task.Goal;
+import org.reachline.task.Outcome;
+import org.reachline.task.Task;
+import org.reachline.task.Verdict;
+import org.reachline.task.Witness;
+
+/** Replays the paths of a task's outcome, before the planner relies on it. */
+final class PathCheck {
+    private PathCheck() {}
+
+    /**
+     * Throws {@link IllegalStateException} if one does not hold. Of a path to a time lock or another built-in fault of a claim,
+     * only the moves are checked: the job confirms its end, and keeps the verdict if that is too hard for the interpreter.
+     */
+    static void verify(Task task, Outcome outcome) {
+        Interpreter interpreter = new Interpreter(task.model());
+        Witnesses witnesses = new Witnesses(task.model(), interpreter);
+        for (Witness witness : outcome.witnesses()) {
+            if (witness.goal().kind() != Goal.Kind.TIME_LOCK) {
+                witnesses.verify(witness);
+            } else if (!witness.traceLeftOut()) {
+                requireEdges(interpreter, State.declared(task.model(), witness.entry()), witness.moves());
+            }
+        }
+        for (int index = 0; index < outcome.verdicts().size(); index++) {
+            Verdict.Trace trace = outcome.verdicts().get(index).trace();
+            if (trace != null && trace.path() == Witness.Path.WHOLE) {
+                verify(interpreter, task.claims().get(index), trace);
+            }
+        }
+    }
+
+    private static void verify(Interpreter interpreter, Claim claim, Verdict.Trace trace) {
+        if (claim instanceof Claim.Free) {
+            requireEdges(interpreter, interpreter.initial(), trace.moves());
+        } else {
+            String fault = new TraceCheck(interpreter, claim, trace.moves(), trace.loop()).fault(0);
+            checkState(fault == null, "the trace of a property does not replay: %s", fault);
+        }
+    }
+
+    private static void requireEdges(Interpreter interpreter, State start, List<Move> moves) {
+        checkState(interpreter.replay(start, moves).complete(), "a path does not replay");
+    }
+}

@@ -1,0 +1,83 @@
+package org.reachline.cluster.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.check.plan.Planner;
+import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.store.Store;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+final class ClusterRunnerTest {
+    private final byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
+    private final Planner planner = new Planner(Store.NONE, new MemoryPool(0));
+    private final List<String> runs = new ArrayList<>();
+    private final List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
+
+    private final Engine.TaskRequests leader = new Engine.TaskRequests() {
+        @Override
+        public CompletableFuture<Order.Reply> ask(TaskSpec spec, boolean needed) {
+            runs.add(spec.run());
+            replies.add(new CompletableFuture<>());
+            return replies.getLast();
+        }
+
+        @Override
+        public void confirm(String run) {}
+
+        @Override
+        public void withdraw(String run) {}
+    };
+
+    @AfterEach
+    void stop() {
+        planner.close();
+    }
+
+    @Test
+    void jobsShareARunWhateverTheyCheckpointOrKeep() {
+        start(5_000, false);
+        start(10_000, false);
+        start(5_000, true);
+
+        assertThat(runs).hasSize(3).containsOnly(runs.getFirst());
+    }
+
+    @Test
+    void aJobThatWantsTheGraphAsksAgainIfTheRunThatItJoinedKeptNone() {
+        TaskRun run = start(5_000, true);
+
+        replyAsShared();
+        assertThat(run.answer()).isNotDone();
+        replyAsShared();
+
+        assertThat(runs).hasSize(2).doesNotHaveDuplicates();
+        assertThat(run.answer()).isCompleted();
+    }
+
+    private TaskRun start(long checkpointMillis, boolean keepGraph) {
+        CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, checkpointMillis, 0, keepGraph);
+        return new ClusterRunner("job", leader, planner, Runnable::run).start(task, options);
+    }
+
+    private void replyAsShared() {
+        Answer answer = new Answer(PlainExplorer.explore(CanonicalTask.decode(task)), Source.EXPLORED, List.of());
+        replies.getLast().complete(new Order.Reply("job", runs.getLast(), new TaskEnding.Answered(1, Packed.ofCargo(answer)), true));
+    }
+}

@@ -1,0 +1,114 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.Exploration;
+import org.reachline.shard.Scout;
+import org.reachline.shard.timed.ClockSetSpace;
+import org.reachline.task.MemoryAccount;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.transport.Peer;
+
+/** A scout costs a search neither its verdict nor its checkpoint. */
+class ScoutingTest {
+    private final Task task = Task.of(Models.parse("""
+            module Line {
+              place filling = 1, full, labels = 23, table, open = 1, placing, count
+              transition fill : filling[1, 2] -> full
+              transition release : full + labels -> filling + table when table < 2
+              transition splice : -> 23 * labels when not labels
+              transition pick : open + table -> placing when count < 40
+              transition placed : placing[1, 2] -> open + count
+              transition close : 40 * count -> }
+            configuration Plant { instance line : Line }
+            """));
+    private final AtomicInteger scouts = new AtomicInteger();
+
+    /** Works for ever, unless its work fails. */
+    private record EndlessScout(Runnable work, Runnable closing) implements Scout {
+        @Override
+        public boolean advance() {
+            work.run();
+            return true;
+        }
+
+        @Override
+        public Optional<byte[]> encoding() {
+            return Optional.empty();
+        }
+
+        @Override
+        public void close() {
+            closing.run();
+        }
+    }
+
+    @Test
+    void aSearchGoesOnWithoutAScoutThatFails() {
+        Simulation world = newWorld(0);
+        world.space = world.space.scoutingBy(_ -> new EndlessScout(
+                () -> {
+                    throw new OutOfMemoryError("Java heap space");
+                },
+                scouts::incrementAndGet));
+
+        finish(world, world.startCalmly(world.peers.subList(0, 1), List.of()));
+
+        assertThat(scouts).hasValue(1);
+    }
+
+    @Test
+    void aScoutGivesUpItsMemoryToTheSearch() {
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        Simulation world = newWorld(SimulatedNode.MEMORY_BYTES / 4 / states);
+        world.space = world.space.scoutingBy(pool -> {
+            MemoryAccount memory = new MemoryAccount(pool);
+            memory.take(memory.roomBytes());
+            scouts.incrementAndGet();
+            return new EndlessScout(() -> {}, memory::close);
+        });
+
+        finish(world, world.startCalmly(world.peers.subList(0, 1), List.of()));
+
+        assertThat(scouts).hasValue(1);
+    }
+
+    @Test
+    void aSearchThatResumesOnMoreCoresKeepsItsCheckpoint() {
+        Simulation world = newWorld(0);
+        List<Peer> first = world.peers.subList(0, 1);
+        Exploration alone = world.startCalmly(first, List.of());
+        world.timeline.runUntil(() -> world.catalog.commits() == 2, Duration.ofHours(1));
+        assertThat(alone.outcome()).isNotDone();
+        world.restart(world.node(first.getFirst()));
+
+        Exploration resumed = world.startCalmly(world.peers, List.of());
+        finish(world, resumed);
+
+        assertThat(resumed.outcome().join().work().resumedStates()).isPositive();
+        assertThat(world.coverage.reached).contains(Coverage.Feature.RESUMED_STRETCHES);
+    }
+
+    private Simulation newWorld(long bytesPerState) {
+        return LongStream.range(0, 100)
+                .mapToObj(seed -> new Simulation(seed, task, bytesPerState, 3, true))
+                .filter(drawn -> drawn.space.real() instanceof ClockSetSpace)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void finish(Simulation world, Exploration exploration) {
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+        assertThat(exploration.outcome()).isCompleted();
+        Outcomes.assertRight(task, exploration.outcome().join());
+    }
+}

@@ -1,10 +1,10 @@
 package org.reachline.canonical;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.reachline.canonical.TaskOrder.NetOrder;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
@@ -72,7 +72,8 @@ public final class CanonicalTask {
                 outcome.witnesses().stream().map(this::restore).toList(),
                 outcome.work(),
                 IntStream.range(0, outcome.verdicts().size())
-                        .mapToObj(original -> outcome.verdicts().get(order.claims().canonical(original)))
+                        .mapToObj(original ->
+                                outcome.verdicts().get(order.claims().canonical(original)))
                         .map(verdict -> verdict.mapMoves(moves -> restore(firstEntry, moves)))
                         .toList(),
                 outcome.knowsTimeLocks());

@@ -88,7 +88,9 @@ final class ClaimFormat {
                         (own, net) -> out.writeList(TaskWriter.sorted(own, net.transitions())));
             case StateFormula.Deadlock _ -> write(Kind.DEADLOCK, List.of(), order, out);
             case StateFormula.Not not -> write(Kind.NOT, List.of(not.operand()), order, out);
-            case StateFormula.And and -> out.write(KINDS.indexOf(Kind.AND)).writeUnordered(and.operands(), (operand, part) -> write(operand, order, part));
+            case StateFormula.And and ->
+                out.write(KINDS.indexOf(Kind.AND))
+                        .writeUnordered(and.operands(), (operand, part) -> write(operand, order, part));
             case StateFormula.ExistsNext next -> write(Kind.EXISTS_NEXT, List.of(next.operand()), order, out);
             case StateFormula.ExistsUntil until ->
                 write(Kind.EXISTS_UNTIL, List.of(until.through(), until.goal()), order, out);

@@ -2,7 +2,6 @@ package org.reachline.canonical;
 
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.ObjIntConsumer;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
 
@@ -16,7 +15,9 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
             case Claim.Count count -> inOrder(vertex(claim, 0), count.formula());
             case Claim.Free free -> inOrder(vertex(claim, free.fault().name().hashCode()), free.among(), free.ends());
             case Claim.Bound bound ->
-                inEachNet(vertex(claim, 0), (net, part) -> nets.get(net).addSum(part, bound.sums().get(net), 0));
+                inEachNet(
+                        vertex(claim, 0),
+                        (net, part) -> nets.get(net).addSum(part, bound.sums().get(net), 0));
         };
     }
 
@@ -24,10 +25,17 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
         int vertex = vertex(formula, 0);
         return switch (formula) {
             case StateFormula.Marking marking ->
-                inEachNet(vertex, (net, part) -> nets.get(net).addFormula(part, marking.formulas().get(net)));
+                inEachNet(
+                        vertex,
+                        (net, part) -> nets.get(net)
+                                .addFormula(part, marking.formulas().get(net)));
             case StateFormula.Fires fires ->
-                inEachNet(vertex, (net, part) -> fires.transitions().get(net)
-                        .forEach(own -> graph.addEdge(part, nets.get(net).transition(own), Role.PART.hash())));
+                inEachNet(
+                        vertex,
+                        (net, part) -> fires.transitions()
+                                .get(net)
+                                .forEach(
+                                        own -> graph.addEdge(part, nets.get(net).transition(own), Role.PART.hash())));
             case StateFormula.Deadlock _ -> vertex;
             case StateFormula.Not not -> inOrder(vertex, not.operand());
             case StateFormula.And and -> {
@@ -41,7 +49,8 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
     }
 
     private int vertex(Object kind, long detail) {
-        return graph.addVertex(Role.CLAIM.hash(Hashes.of(kind.getClass().getSimpleName().hashCode(), detail)));
+        return graph.addVertex(
+                Role.CLAIM.hash(Hashes.of(kind.getClass().getSimpleName().hashCode(), detail)));
     }
 
     private int inOrder(int vertex, StateFormula... operands) {

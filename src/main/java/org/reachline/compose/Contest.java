@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.task.OptionalWork;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Instance;
 import org.reachline.space.SpaceLimitException;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.OptionalWork;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.TimeScale;
@@ -198,7 +198,8 @@ final class Contest {
         Attempt challenger = new Attempt(workshop, attempt -> {
             report(attempt);
             // In a poor order, even the relations of a net can cost more than the whole task does in a good one.
-            if ((attempt.searching() || (layouts.byPlaces() && attempt.unfinished())) && attempt.work() > trial.work()) {
+            if ((attempt.searching() || (layouts.byPlaces() && attempt.unfinished()))
+                    && attempt.work() > trial.work()) {
                 standings.record(trial.layout(), trial.work(), attempt.statesFound());
                 throw new Dismissed();
             }

@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.compose.diagram.Meter;
-import org.reachline.markings.MarkingDiagram;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -15,10 +13,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.reachline.compose.diagram.DiagramLoader;
+import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.KnownOrders;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.markings.DiagramLevel;
+import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.task.Share;

@@ -1,8 +1,8 @@
 package org.reachline.markings;
 
-import java.util.function.LongConsumer;
 import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.reachline.store.NumberReader;
 
 /**

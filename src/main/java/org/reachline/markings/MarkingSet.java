@@ -1,6 +1,5 @@
 package org.reachline.markings;
 
-import java.util.function.LongConsumer;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
@@ -81,7 +81,8 @@ public final class MarkingSet {
     public BigInteger count(Formula formula) {
         try (Question question = new Question()) {
             return levels[0].nodes() > ROOT
-                    ? question.at(0, PartialFormulas.fill(formula, Map.of(), _ -> false)).count(ROOT)
+                    ? question.at(0, PartialFormulas.fill(formula, Map.of(), _ -> false))
+                            .count(ROOT)
                     : BigInteger.ZERO;
         }
     }

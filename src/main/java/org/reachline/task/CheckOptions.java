@@ -1,9 +1,9 @@
 package org.reachline.task;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 
 /**
  * What a user may choose for one check.
@@ -23,11 +23,20 @@ public record CheckOptions(
         long checkpointMillis,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long timeLimitMillis,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepGraph,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Goal> passedOver) {
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Goal> passedOver) {
     public static final CheckOptions DEFAULT = new CheckOptions(true, Method.AUTO, 0, 100_000_000_000L, false, 5_000);
 
     public CheckOptions(
-            boolean reuse, Method method, int spread, long maxStates, boolean failFast, long checkpointMillis, long timeLimitMillis, boolean keepGraph) {
+            boolean reuse,
+            Method method,
+            int spread,
+            long maxStates,
+            boolean failFast,
+            long checkpointMillis,
+            long timeLimitMillis,
+            boolean keepGraph) {
         this(reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, List.of());
     }
 
@@ -42,12 +51,14 @@ public record CheckOptions(
     }
 
     public CheckOptions passingOver(List<Goal> goals) {
-        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, goals);
+        return new CheckOptions(
+                reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, goals);
     }
 
     /** Returns only what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
     public CheckOptions decisive() {
-        return new CheckOptions(reuse, method, spread, maxStates, failFast, DEFAULT.checkpointMillis, 0, false, passedOver);
+        return new CheckOptions(
+                reuse, method, spread, maxStates, failFast, DEFAULT.checkpointMillis, 0, false, passedOver);
     }
 
     /** For the tasks that follow a job's count, whose graphs no query reads. */

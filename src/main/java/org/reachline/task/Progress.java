@@ -1,7 +1,7 @@
 package org.reachline.task;
 
-import com.google.common.math.LongMath;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.math.LongMath;
 import java.util.Locale;
 import java.util.Objects;
 

@@ -1,30 +1,30 @@
 package org.reachline.canonical;
 
-import org.reachline.model.Property;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.property.PlainVerdicts;
-import org.reachline.testing.RandomClaims;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.MemoryPool;
-import org.reachline.store.Store;
-import org.reachline.compose.Composer;
-import java.util.Optional;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.compose.Composer;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
+import org.reachline.model.Property;
+import org.reachline.property.PlainVerdicts;
+import org.reachline.store.Store;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.testing.Draft;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
 
 final class CanonicalTaskTest {
@@ -83,7 +83,8 @@ final class CanonicalTaskTest {
 
     @Test
     void theOrderOfInstancesPropertiesAndTheirOperandsIsIgnored() {
-        String station = "module S { place idle = 1, busy  transition start : idle[0, 9] -> busy  transition end : busy -> idle }";
+        String station =
+                "module S { place idle = 1, busy  transition start : idle[0, 9] -> busy  transition end : busy -> idle }";
         Task one = withClaims(station + """
                 configuration Run { instance a : S  instance b : S  instance c : S }
                 property p : live a
@@ -93,7 +94,8 @@ final class CanonicalTaskTest {
                 property q : AG (EF b.busy and EF a.idle)
                 property p : live a""");
 
-        assertThat(CanonicalTask.of(one).bytes()).isEqualTo(CanonicalTask.of(other).bytes());
+        assertThat(CanonicalTask.of(one).bytes())
+                .isEqualTo(CanonicalTask.of(other).bytes());
     }
 
     @Test
@@ -103,12 +105,19 @@ final class CanonicalTaskTest {
         for (int seed = 0; seed < 60; seed++) {
             Task task = RandomClaims.task(seed);
             CanonicalTask canonical = CanonicalTask.of(task);
-            Task reversed = new Task(task.model(), task.entries(), task.seeksStandstill(), task.seeksTimeLock(), task.claims().reversed());
+            Task reversed = new Task(
+                    task.model(),
+                    task.entries(),
+                    task.seeksStandstill(),
+                    task.seeksTimeLock(),
+                    task.claims().reversed());
             assertThat(CanonicalTask.of(reversed).bytes()).as("seed %s", seed).isEqualTo(canonical.bytes());
 
             Optional<Outcome> outcome = NoVerdictException.unlessOverBudget(
-                    () -> composer.compose(CanonicalTask.decode(canonical.bytes()), _ -> {}).outcome());
-            outcome.ifPresent(found -> PlainVerdicts.assertRight(task, canonical.restore(found).verdicts()));
+                    () -> composer.compose(CanonicalTask.decode(canonical.bytes()), _ -> {})
+                            .outcome());
+            outcome.ifPresent(found ->
+                    PlainVerdicts.assertRight(task, canonical.restore(found).verdicts()));
             judged += outcome.isPresent() ? 1 : 0;
         }
         assertThat(judged).isGreaterThan(20);
@@ -116,7 +125,11 @@ final class CanonicalTaskTest {
 
     private static Task withClaims(String text) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
-        return new Task(parsed.model(), List.of(0), false, parsed.properties().stream().map(Property::claim).toList());
+        return new Task(
+                parsed.model(),
+                List.of(0),
+                false,
+                parsed.properties().stream().map(Property::claim).toList());
     }
 
     @Test

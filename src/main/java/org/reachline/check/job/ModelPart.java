@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +99,8 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
 
     /** Returns those deadlocks, standstills and violations of the canonical task that a test accepts in the model's terms. */
     List<Goal> goals(Predicate<Goal> accepted) {
-        List<Configuration> nets = CanonicalTask.decode(canonical.bytes()).model().configurations();
+        List<Configuration> nets =
+                CanonicalTask.decode(canonical.bytes()).model().configurations();
         List<Goal> goals = new ArrayList<>();
         for (int index = 0; index < nets.size(); index++) {
             goals.add(new Goal(Goal.Kind.DEADLOCK, index, 0));
@@ -108,7 +109,9 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 goals.add(new Goal(Goal.Kind.INVARIANT, index, invariant));
             }
         }
-        return goals.stream().filter(goal -> accepted.test(lift(canonical.restore(goal)))).toList();
+        return goals.stream()
+                .filter(goal -> accepted.test(lift(canonical.restore(goal))))
+                .toList();
     }
 
     /** Turns an answer to the canonical task into the model's terms. */

@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import com.google.common.cache.Cache;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -15,7 +14,6 @@ import java.util.function.Consumer;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.canonical.Numbering;
 import org.reachline.markings.MarkingDiagram;
-import org.reachline.markings.MarkingSet;
 import org.reachline.model.Model;
 import org.reachline.property.ClaimJudge;
 import org.reachline.shard.Sighting;
@@ -96,7 +94,8 @@ final class GraphQuery {
         Map<ByteBuffer, Verdict> known = new HashMap<>();
         for (int index = 0; index < kept.claims().size(); index++) {
             Verdict verdict = kept.outcome().verdicts().get(index);
-            if (!verdict.equals(Verdict.UNDECIDED) && (verdict.trace() == null || verdict.trace().path() != Witness.Path.NOT_FOUND)) {
+            if (!verdict.equals(Verdict.UNDECIDED)
+                    && (verdict.trace() == null || verdict.trace().path() != Witness.Path.NOT_FOUND)) {
                 known.put(ByteBuffer.wrap(kept.claims().get(index)), verdict);
             }
         }

@@ -1,7 +1,5 @@
 package org.reachline.check.plan;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;

@@ -55,8 +55,8 @@ final class MethodRace {
     private static final int STALL_FACTOR = 3;
 
     /** The failures of a search that need not be those of a composition. */
-    private static final Set<Reason> LACKS_OF_ROOM =
-            Set.of(Reason.STATE_LIMIT, Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET, Reason.TOO_MANY_PATHS);
+    private static final Set<Reason> LACKS_OF_ROOM = Set.of(
+            Reason.STATE_LIMIT, Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET, Reason.TOO_MANY_PATHS);
 
     private final PlannedRun run;
     private final Optional<Forecast> searchForecast;

@@ -107,8 +107,13 @@ final class ModuleHashes {
         }
         for (Transition.Test test : transition.tests()) {
             Long own = places.get(test.place());
-            arcs += own == null ? (test.atLeast() ? 1 : Hashes.of(1)) : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
+            arcs += own == null
+                    ? (test.atLeast() ? 1 : Hashes.of(1))
+                    : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
         }
-        return Hashes.of(arcs, transition.triggers().size(), (transition.needsAllTriggers() ? 1 : 0) + (transition.anytime() ? 2 : 0));
+        return Hashes.of(
+                arcs,
+                transition.triggers().size(),
+                (transition.needsAllTriggers() ? 1 : 0) + (transition.anytime() ? 2 : 0));
     }
 }

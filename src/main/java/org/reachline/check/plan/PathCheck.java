@@ -1,12 +1,12 @@
 package org.reachline.check.plan;
 
-import org.reachline.model.Move;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.List;
 import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
+import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.property.TraceCheck;
 import org.reachline.task.Goal;

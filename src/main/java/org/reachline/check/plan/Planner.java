@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import org.reachline.task.OptionalWork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
-import org.reachline.check.Witnesses;
 import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
 import org.reachline.compose.Composition;
@@ -25,16 +23,15 @@ import org.reachline.compose.KeptStates;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.Claim;
 import org.reachline.shard.Sighting;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.CheckOptions.Method;
-import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.OptionalWork;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
@@ -101,7 +98,8 @@ public final class Planner implements AutoCloseable {
 
     /** Whether the store has the graph of a task with the same dynamics. May block. */
     public boolean hasKeptGraph(byte[] task) {
-        return OptionalWork.attempt(KEPT_GRAPH, () -> Optional.of(graphs.isKept(CanonicalTask.decode(task)))).orElse(false);
+        return OptionalWork.attempt(KEPT_GRAPH, () -> Optional.of(graphs.isKept(CanonicalTask.decode(task))))
+                .orElse(false);
     }
 
     /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
@@ -166,8 +164,9 @@ public final class Planner implements AutoCloseable {
         try {
             Answer answer = answer(decoded, options, run);
             return stored.join().orElseGet(() -> {
- var _ = OptionalWork.run("storing an answer", () -> keep(task, answer, keepGraph, run));
- return answer; });
+                var _ = OptionalWork.run("storing an answer", () -> keep(task, answer, keepGraph, run));
+                return answer;
+            });
         } catch (RuntimeException failure) {
             run.stopExploring();
             return stored.join().orElseThrow(() -> failure);
@@ -175,8 +174,12 @@ public final class Planner implements AutoCloseable {
     }
 
     private Answer answer(Task task, CheckOptions options, PlannedRun run) {
-        CompletableFuture<Map<String, Long>> lookUp =
-                CompletableFuture.supplyAsync(() -> OptionalWork.attempt("the names of changed modules", () -> Optional.of(results.unseenModules(ModuleHashes.of(task)))).orElse(Map.of()), planners);
+        CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(
+                () -> OptionalWork.attempt(
+                                "the names of changed modules",
+                                () -> Optional.of(results.unseenModules(ModuleHashes.of(task))))
+                        .orElse(Map.of()),
+                planners);
         Answer answer = switch (options.method()) {
             case COMPOSE ->
                 compose(task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
@@ -211,7 +214,8 @@ public final class Planner implements AutoCloseable {
     private void keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
         Task decoded = CanonicalTask.decode(task);
-        if (!outcome.knowsTimeLocks() && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
+        if (!outcome.knowsTimeLocks()
+                && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
             // Memory was short, and a later check may have more.
             return;
         }
@@ -230,8 +234,7 @@ public final class Planner implements AutoCloseable {
             Executor writer = work -> thread.execute(() -> OptionalWork.run("keeping a graph", work));
             Supplier<List<MarkingDiagram>> markings = run.markings();
             writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
-            run.composedGraph()
-                    .ifPresent(graph -> writer.execute(() -> stages.keep(decoded, graph)));
+            run.composedGraph().ifPresent(graph -> writer.execute(() -> stages.keep(decoded, graph)));
         }
     }
 
@@ -241,7 +244,8 @@ public final class Planner implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
         Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
         Supplier<Answer> race = () -> race(task, profile, forecast.join(), knownStates, options, run);
-        GraphReuse.Reading known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run))).orElse(null);
+        GraphReuse.Reading known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
+                .orElse(null);
         if (known == null) {
             return race.get();
         }

@@ -1,16 +1,16 @@
 package org.reachline.check.plan;
 
-import java.util.Optional;
-import org.reachline.task.OptionalWork;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.reachline.canonical.Numbering;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.compose.KeptStates;
+import org.reachline.task.OptionalWork;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
 
@@ -39,7 +39,10 @@ final class StageReuse {
     /** Looks up all stages at once, and gives the known states of some configurations. The supplier may block. */
     Supplier<Map<Integer, KeptStates.Known>> lookUp(Task task, Executor executor) {
         List<CompletableFuture<Map<Integer, KeptStates.Known>>> stages = Stage.of(task).stream()
-                .map(stage -> CompletableFuture.supplyAsync(() -> OptionalWork.attempt("stored states", () -> Optional.of(known(stage))).orElse(Map.of()), executor))
+                .map(stage -> CompletableFuture.supplyAsync(
+                        () -> OptionalWork.attempt("stored states", () -> Optional.of(known(stage)))
+                                .orElse(Map.of()),
+                        executor))
                 .toList();
         return () -> {
             Map<Integer, KeptStates.Known> known = new HashMap<>();

@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import org.reachline.task.OptionalWork;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
 import org.reachline.store.Store;
+import org.reachline.task.OptionalWork;
 
 /**
  * What earlier tasks took, in the store. Thread-safe.
@@ -101,8 +101,10 @@ final class TaskHistory implements AutoCloseable {
     }
 
     private List<Entry> read(TaskProfile profile) {
-        return OptionalWork.attempt(WHAT, () -> store.getLatest(key(profile))
-                .map(bytes -> Cbor.read(bytes, Entries.class).entries()))
+        return OptionalWork.attempt(
+                        WHAT,
+                        () -> store.getLatest(key(profile))
+                                .map(bytes -> Cbor.read(bytes, Entries.class).entries()))
                 .orElse(List.of());
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import java.util.function.Consumer;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;

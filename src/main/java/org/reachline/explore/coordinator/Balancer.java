@@ -61,7 +61,13 @@ final class Balancer {
     private long busyNanosAtSurvey;
     private long pauseNanos;
 
-    Balancer(Session session, List<Seat> owners, ShardMap map, long pendingWork, Optional<Stretches> stretches, boolean outgrewNode) {
+    Balancer(
+            Session session,
+            List<Seat> owners,
+            ShardMap map,
+            long pendingWork,
+            Optional<Stretches> stretches,
+            boolean outgrewNode) {
         this.outgrewNode = outgrewNode;
         this.stretches = stretches;
         this.session = session;

@@ -123,14 +123,13 @@ public final class Coordinator extends Actor {
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
-        int workers = options.spread() > 0 || outgrewNode || !manifest.ranges().isEmpty() ? Integer.MAX_VALUE : planned.orElse(1);
-        roster.enlist(
-                handle.members(),
-                workers,
-                () -> {
-                    controller = new SearchController(session, options, parts, manifest, outgrewNode);
-                    controller.start(manifest, recovery.patience());
-                });
+        int workers = options.spread() > 0 || outgrewNode || !manifest.ranges().isEmpty()
+                ? Integer.MAX_VALUE
+                : planned.orElse(1);
+        roster.enlist(handle.members(), workers, () -> {
+            controller = new SearchController(session, options, parts, manifest, outgrewNode);
+            controller.start(manifest, recovery.patience());
+        });
     }
 
     private void record(Status status) {
@@ -210,7 +209,9 @@ public final class Coordinator extends Actor {
             restartWith(() -> startFrom(ledger.newStart(better)));
         } else if (scouting.suitsCheckpoints() && !checkpoints.committed().isEmpty()) {
             restartWith(() -> recovery.findNewest(saved -> startFrom(
-                    Arrays.equals(saved.encoding(), ledger.encoding()) ? ledger.goOnFrom(saved, better) : ledger.newStart(better))));
+                    Arrays.equals(saved.encoding(), ledger.encoding())
+                            ? ledger.goOnFrom(saved, better)
+                            : ledger.newStart(better))));
         }
     }
 
@@ -240,7 +241,9 @@ public final class Coordinator extends Actor {
             paths().close();
         }
         List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
-        List<Sighting> goals = complete ? ledger.sightings() : ledger.faults(options.passedOver()).subList(0, 1);
+        List<Sighting> goals = complete
+                ? ledger.sightings()
+                : ledger.faults(options.passedOver()).subList(0, 1);
         List<Witness> timeLocks = Objects.requireNonNullElse(found.timeLocks(), List.of());
         trace(goals, Long.MAX_VALUE, witnesses -> {
             leave();
@@ -289,7 +292,11 @@ public final class Coordinator extends Actor {
         if (scouting.yieldMemory()) {
             return true;
         }
-        if (!outgrewNode && !spill.spilling() && afterCount == null && controller != null && controller.leavesNodesEmpty()) {
+        if (!outgrewNode
+                && !spill.spilling()
+                && afterCount == null
+                && controller != null
+                && controller.leavesNodesEmpty()) {
             outgrewNode = true;
             return true;
         }

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.task.OptionalWork;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
 import org.reachline.shard.Scout;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.OptionalWork;
 import org.reachline.task.Progress;
 
 /**
@@ -51,7 +51,8 @@ final class Scouting {
     /** Does a bounded amount of work, and returns whether more can be done now. */
     boolean advance() {
         Progress progress = handle.progress();
-        if (progress.phase() == Progress.Phase.COUNTING || (better.isPresent() && !mayStartAfresh() && !suitsCheckpoints)) {
+        if (progress.phase() == Progress.Phase.COUNTING
+                || (better.isPresent() && !mayStartAfresh() && !suitsCheckpoints)) {
             stop();
         }
         if (!allowed

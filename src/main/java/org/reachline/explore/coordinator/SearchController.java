@@ -86,8 +86,8 @@ final class SearchController {
         this.options = options;
         this.parts = parts;
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
-        balancer =
-                new Balancer(session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, outgrewNode);
+        balancer = new Balancer(
+                session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, outgrewNode);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
@@ -147,7 +147,8 @@ final class SearchController {
         phase = Progress.Phase.SEARCHING;
         boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
         poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, status -> {
-            if (options.failFast() && !parts.ledger().faults(options.passedOver()).isEmpty()) {
+            if (options.failFast()
+                    && !parts.ledger().faults(options.passedOver()).isEmpty()) {
                 parts.finish().stopped();
             } else if (status.pendingMarkings() == 0 && parts.ledger().seemsSettled()) {
                 poller.settle(cut -> {
@@ -179,7 +180,9 @@ final class SearchController {
     }
 
     private long memberNodes() {
-        return parts.handle().members().stream().filter(member -> member.threads() > 0).count();
+        return parts.handle().members().stream()
+                .filter(member -> member.threads() > 0)
+                .count();
     }
 
     private void observe(Status status) {

@@ -80,7 +80,8 @@ public final class ClockSetSpace implements StateSpace {
         MarkingCodec codec = codecOf(SetEncoding.of(encoding));
         return codec.hasRegions()
                 ? Optional.empty()
-                : Optional.of(new DepthScout(codec, portions.work(), new MemoryAccount(pool), () -> newTables(codec, List.of(), pool, 0)));
+                : Optional.of(new DepthScout(
+                        codec, portions.work(), new MemoryAccount(pool), () -> newTables(codec, List.of(), pool, 0)));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package org.reachline.shard.timed;
 
-import java.util.function.BiConsumer;
-import org.reachline.task.MemoryAccount;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -12,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.graph.OutgrownException;
@@ -20,6 +19,7 @@ import org.reachline.shard.Scout;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.symbolic.marking.RegionFinder;
 import org.reachline.symbolic.marking.Regions;
+import org.reachline.task.MemoryAccount;
 import org.reachline.task.NoVerdictException;
 import org.slf4j.LoggerFactory;
 

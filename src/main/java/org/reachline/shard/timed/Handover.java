@@ -89,7 +89,9 @@ final class Handover implements ClockSets.Roots {
                     newWriter(),
                     pieceBytes(),
                     (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
-            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), graph.codec().hasRegions()));
+            outlet.send(
+                    owners.soleOwner(piece.group(), piece.shards()),
+                    TablePiece.toBatch(List.of(piece), graph.codec().hasRegions()));
             bytes -= piece.markings().length;
             if (cutter.isDone()) {
                 memory.free(leaving.remove().table.cells);

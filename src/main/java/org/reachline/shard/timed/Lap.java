@@ -73,7 +73,8 @@ final class Lap {
         if (isNew) {
             samples.addAll(ofLeg);
         }
-        long sampledPlaces = samples.stream().mapToLong(sample -> sample.marking().length).sum();
+        long sampledPlaces =
+                samples.stream().mapToLong(sample -> sample.marking().length).sum();
         if (samples.size() > MOST_SAMPLES || sampledPlaces > MOST_SAMPLED_PLACES) {
             samples = new ArrayList<>(IntStream.range(0, samples.size() / 2)
                     .mapToObj(index -> samples.get(2 * index + 1))

@@ -172,7 +172,9 @@ final class Router implements ClockSets.Roots {
 
     void drain(Shards.Outlet outlet) {
         for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
-            outlet.send(owners.soleOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), codec.hasRegions()));
+            outlet.send(
+                    owners.soleOwner(piece.group(), piece.shards()),
+                    TablePiece.toBatch(List.of(piece), codec.hasRegions()));
         }
         handover.drain(outlet);
         outbox.drain(outlet);

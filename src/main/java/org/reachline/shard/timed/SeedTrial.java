@@ -1,6 +1,5 @@
 package org.reachline.shard.timed;
 
-import org.reachline.task.MemoryAccount;
 import static org.reachline.clocks.Sets.EMPTY;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.reachline.shard.ShardMap;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
+import org.reachline.task.MemoryAccount;
 
 /**
  * Tries whether seeds suit a graph. One search begins at the entries, and one at a state some way along a {@link RandomWalk}.

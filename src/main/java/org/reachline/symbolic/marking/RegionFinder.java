@@ -1,10 +1,8 @@
 package org.reachline.symbolic.marking;
 
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import org.reachline.concurrent.Interruption;
-import org.reachline.task.MemoryAccount;
+import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -12,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.State;
+import org.reachline.task.MemoryAccount;
 
 /**
  * Chooses {@link Regions} from the moves of a walk. Their weights are a place invariant, modulo 1, of all but the rarest
@@ -67,8 +67,9 @@ public final class RegionFinder {
         try (MemoryAccount forRows = memory.newAccount()) {
             @Nullable Int2LongSortedMap[] rows = new Int2LongSortedMap[classes];
             long rare = 0;
-            for (Map.Entry<IntArrayList, Integer> effect :
-                    effects.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+            for (Map.Entry<IntArrayList, Integer> effect : effects.entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue())
+                    .toList()) {
                 rare += effect.getValue();
                 if (rare > moves / movesPerChange) {
                     addRow(rows, effect.getKey(), forRows);

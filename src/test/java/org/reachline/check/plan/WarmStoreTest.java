@@ -6,7 +6,6 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +92,10 @@ final class WarmStoreTest {
                 MemoryPool memory = new MemoryPool(mebibytes << 20);
                 PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
 
-                assertThat(new GraphReuse(results, memory, 0).answer(edited, run).isPresent()).isEqualTo(mebibytes > 2);
+                assertThat(new GraphReuse(results, memory, 0)
+                                .answer(edited, run)
+                                .isPresent())
+                        .isEqualTo(mebibytes > 2);
                 assertThat(memory.usedBytes()).isZero();
             }
         }
@@ -115,8 +117,11 @@ final class WarmStoreTest {
         MemoryStore spoiled = new MemoryStore();
         try (StoredResults from = new StoredResults(store);
                 StoredResults to = new StoredResults(spoiled)) {
-            List<MarkingDiagram> diagrams = from.graph(Dynamics.of(CanonicalTask.decode(pusher))).orElseThrow().diagrams();
-            new GraphReuse(to, memory, 0).keep(pusher, new Answer(withPathsCut(), Source.EXPLORED, List.of()), 0, diagrams);
+            List<MarkingDiagram> diagrams = from.graph(Dynamics.of(CanonicalTask.decode(pusher)))
+                    .orElseThrow()
+                    .diagrams();
+            new GraphReuse(to, memory, 0)
+                    .keep(pusher, new Answer(withPathsCut(), Source.EXPLORED, List.of()), 0, diagrams);
         }
 
         Answer answer = plan(spoiled, memory, pusher, CheckOptions.DEFAULT, right);
@@ -133,7 +138,8 @@ final class WarmStoreTest {
         String start = "transition start : idle -> busy when full";
 
         assertThat(List.of(start, "anytime " + start, start.replace("when", "when not")))
-                .map(transition -> ModuleHashes.of(Task.of(Models.parse(line.formatted(transition)))).get("b"))
+                .map(transition -> ModuleHashes.of(Task.of(Models.parse(line.formatted(transition))))
+                        .get("b"))
                 .doesNotHaveDuplicates();
     }
 
@@ -157,7 +163,9 @@ final class WarmStoreTest {
             search.outcome().complete(explored);
         }
         try (Planner planner = new Planner(store, memory, 0, 0)) {
-            return planner.start(task, options, LocalExplorer.group(1), _ -> search).answer().join();
+            return planner.start(task, options, LocalExplorer.group(1), _ -> search)
+                    .answer()
+                    .join();
         }
     }
 

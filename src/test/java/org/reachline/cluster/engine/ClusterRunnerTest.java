@@ -25,7 +25,8 @@ import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
 final class ClusterRunnerTest {
-    private final byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
+    private final byte[] task =
+            CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
     private final Planner planner = new Planner(Store.NONE, new MemoryPool(0));
     private final List<String> runs = new ArrayList<>();
     private final List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
@@ -72,12 +73,15 @@ final class ClusterRunnerTest {
     }
 
     private TaskRun start(long checkpointMillis, boolean keepGraph) {
-        CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, checkpointMillis, 0, keepGraph);
+        CheckOptions options =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, checkpointMillis, 0, keepGraph);
         return new ClusterRunner("job", leader, planner, Runnable::run).start(task, options);
     }
 
     private void replyAsShared() {
         Answer answer = new Answer(PlainExplorer.explore(CanonicalTask.decode(task)), Source.EXPLORED, List.of());
-        replies.getLast().complete(new Order.Reply("job", runs.getLast(), new TaskEnding.Answered(1, Packed.ofCargo(answer)), true));
+        replies.getLast()
+                .complete(new Order.Reply(
+                        "job", runs.getLast(), new TaskEnding.Answered(1, Packed.ofCargo(answer)), true));
     }
 }

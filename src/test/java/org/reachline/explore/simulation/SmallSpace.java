@@ -1,11 +1,11 @@
 package org.reachline.explore.simulation;
 
-import java.util.function.Function;
-import java.util.function.BiFunction;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.reachline.encoding.PackedGraphs;
 import org.reachline.model.State;
 import org.reachline.shard.Division;
@@ -26,7 +26,12 @@ import org.reachline.task.Task;
 import org.reachline.testing.PlainExplorer;
 
 /** The real ways to hold states, in portions so small that a small model takes many steps and keeps many owners busy. */
-record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boolean inRounds, BiFunction<byte[], MemoryPool, Optional<Scout>> scouts)
+record SmallSpace(
+        StateSpace real,
+        int markingsPerOwner,
+        long bytesPerState,
+        boolean inRounds,
+        BiFunction<byte[], MemoryPool, Optional<Scout>> scouts)
         implements StateSpace {
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
     static SmallSpace of(Task task, long bytesPerState, boolean scouts, SplittableRandom random) {
@@ -42,13 +47,20 @@ record SmallSpace(StateSpace real, int markingsPerOwner, long bytesPerState, boo
         long demand = bytesPerState > 0 && untimed.isPresent()
                 ? bytesPerState * statesOf(task) / statesOf(untimed.get())
                 : bytesPerState;
-        return new SmallSpace(real, 1 << random.nextInt(3), demand, random.nextBoolean(),
+        return new SmallSpace(
+                real,
+                1 << random.nextInt(3),
+                demand,
+                random.nextBoolean(),
                 // Smaller portions would make its walks too short to tell anything.
-                scouts && real instanceof ClockSetSpace ? new ClockSetSpace(task, new Portions(128, 128))::scout : (_, _) -> Optional.empty());
+                scouts && real instanceof ClockSetSpace
+                        ? new ClockSetSpace(task, new Portions(128, 128))::scout
+                        : (_, _) -> Optional.empty());
     }
 
     SmallSpace scoutingBy(Function<MemoryPool, Scout> scout) {
-        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, (_, memory) -> Optional.of(scout.apply(memory)));
+        return new SmallSpace(
+                real, markingsPerOwner, bytesPerState, inRounds, (_, memory) -> Optional.of(scout.apply(memory)));
     }
 
     private static long statesOf(Task task) {

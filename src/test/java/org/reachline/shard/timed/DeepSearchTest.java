@@ -1,15 +1,12 @@
 package org.reachline.shard.timed;
 
-import org.reachline.symbolic.marking.MarkingCodec;
-import org.reachline.symbolic.marking.RegionFinder;
-import org.reachline.task.MemoryAccount;
-import java.util.stream.Collectors;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +18,9 @@ import org.reachline.shard.Scout;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.Shards;
 import org.reachline.shard.Stretches;
+import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.symbolic.marking.RegionFinder;
+import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
@@ -96,7 +96,8 @@ class DeepSearchTest {
     void regionsOfManyPlacesAreFoundWithinAnAccount() {
         int places = 3_000;
         Nets nets = new Nets(Task.of(Models.parse(IntStream.range(0, places)
-                .mapToObj(n -> "place p%d = %d transition t%1$d : p%1$d[1, 1] -> p%d\n".formatted(n, n == 0 ? 1 : 0, (n + 1) % places))
+                .mapToObj(n -> "place p%d = %d transition t%1$d : p%1$d[1, 1] -> p%d\n"
+                        .formatted(n, n == 0 ? 1 : 0, (n + 1) % places))
                 .collect(Collectors.joining("", "module Ring {", "} configuration C { instance ring : Ring }")))));
         // A number for each place and each step would take 72 MB.
         MemoryAccount memory = new MemoryAccount(new MemoryPool(4 << 20));

@@ -126,7 +126,8 @@ class HandoverTest {
                         .size();
                 listed.merge(
                         List.of(diagram.configuration(), diagram.kind()),
-                        new MarkingSet(diagram, IntStream.range(0, places).toArray(), _ -> {}).count(new Formula.And(List.of())),
+                        new MarkingSet(diagram, IntStream.range(0, places).toArray(), _ -> {})
+                                .count(new Formula.And(List.of())),
                         BigInteger::add);
             }
         }

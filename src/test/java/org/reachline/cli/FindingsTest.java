@@ -197,6 +197,30 @@ final class FindingsTest {
                 .isEqualTo("stopped");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"deadlock", "no_standstill"})
+    void failingFastStopsAtAViolationBesideWhatIsAllowed(String allowed) throws IOException {
+        String text = """
+                module Axis { place near = 499, gone  transition out : near -> gone  transition back : gone -> near }
+                configuration C { instance a : Axis  instance b : Axis  instance c : Axis  invariant home : not a.gone }
+                allow %s in C""".formatted(allowed);
+
+        JsonNode result = json(1, text, "--fail-fast", "--no-reuse");
+
+        assertThat(result.at("/work/explored_states").asLong()).isBetween(1L, 500L * 500 * 500 - 1);
+    }
+
+    @Test
+    void failingFastPassesAPlannedEnd() throws IOException {
+        String text = """
+                module Axis { place near = 60, gone, on = 1  transition out : near -> gone when on
+                  transition back : gone -> near when on  transition off : on -> }
+                configuration C { instance a : Axis  instance b : Axis  instance c : Axis }
+                allow deadlock in C""";
+
+        assertThat(json(0, text, "--fail-fast", "--no-reuse").get("states").asLong()).isEqualTo(122L * 122 * 122);
+    }
+
     private JsonNode json(int exitCode, String text, String... options) throws IOException {
         return new ObjectMapper()
                 .readTree(check(text, ObjectArrays.concat("--json", options))

@@ -60,10 +60,12 @@ final class BuiltInProperties {
         return !allows(Allowance.NO_TIME_LOCK, configuration);
     }
 
-    /** Whether an engine may meet a goal that is no finding, so that it must not stop at its first. */
-    boolean waivesGoals() {
-        return rules.waivedIn().containsKey(Allowance.DEADLOCK)
-                || rules.waivedIn().containsKey(Allowance.NO_STANDSTILL);
+    /** Whether a path to a goal of the watched model need not show a finding, so that an engine must not stop at it. */
+    boolean mayBeNoFinding(Goal goal) {
+        return goal.kind() == Goal.Kind.DEADLOCK
+                ? allows(Allowance.DEADLOCK, goal.configuration())
+                : (goal.kind() == Goal.Kind.STANDSTILL || isWatch(goal))
+                        && !plannedEnds.isSurelyUnplanned(goal.configuration());
     }
 
     /** Returns the witnesses of the findings that some of the engines' witnesses are known to show. */

@@ -105,7 +105,7 @@ final class JobDriver implements Job {
         steps = MoreExecutors.newSequentialExecutor(executor);
         properties = new BuiltInProperties(parsed);
         failFast = options.failFast();
-        this.options = (properties.waivesGoals() ? options.withoutFailFast() : options).forTasks();
+        this.options = options.forTasks();
         agenda = new Agenda(properties, Lists.transform(parsed.properties(), Property::claim), traces);
     }
 
@@ -318,7 +318,9 @@ final class JobDriver implements Job {
     }
 
     private TaskRun launch(ModelPart part) {
-        TaskRun run = runner.start(part.canonical().bytes(), options);
+        TaskRun run = runner.start(
+                part.canonical().bytes(),
+                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options);
         UnderWay task = new UnderWay(part, run);
         underWay.put(part.entries(), task);
         var _ = run.answer()

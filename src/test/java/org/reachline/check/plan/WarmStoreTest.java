@@ -132,13 +132,13 @@ final class WarmStoreTest {
     @Test
     void anytimeAndTheSenseOfAnInputChangeAModule() {
         String line = """
-                module Belt { input condition full  place idle = 1, busy  %s }
+                module Belt { input condition full  place idle = 1, busy  START }
                 module Flag { place up = 1  output condition high = up }
                 configuration Run { instance b : Belt  instance f : Flag  connect f.high -> b.full }""";
         String start = "transition start : idle -> busy when full";
 
         assertThat(List.of(start, "anytime " + start, start.replace("when", "when not")))
-                .map(transition -> ModuleHashes.of(Task.of(Models.parse(line.formatted(transition))))
+                .map(transition -> ModuleHashes.of(Task.of(Models.parse(line.replace("START", transition))))
                         .get("b"))
                 .doesNotHaveDuplicates();
     }

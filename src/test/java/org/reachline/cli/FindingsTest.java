@@ -218,7 +218,8 @@ final class FindingsTest {
                 configuration C { instance a : Axis  instance b : Axis  instance c : Axis }
                 allow deadlock in C""";
 
-        assertThat(json(0, text, "--fail-fast", "--no-reuse").get("states").asLong()).isEqualTo(122L * 122 * 122);
+        assertThat(json(0, text, "--fail-fast", "--no-reuse").get("states").asLong())
+                .isEqualTo(122L * 122 * 122);
     }
 
     private JsonNode json(int exitCode, String text, String... options) throws IOException {

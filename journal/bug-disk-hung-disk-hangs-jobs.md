@@ -22,3 +22,5 @@ workers use a little to answer polls. Drivers were not watched at all.
 time limit end it. Nor can a worker that hangs while it counts, since it answers no poll then. A cap on a step's length was dropped, because it would
 take the verdict from a valid model with very many failing properties. The probe does not sync, so a device that hangs behind a working page cache
 shows only once that is full.
+
+A disk that was frozen in the middle of a search was tried too: the job was complete after 53 s. Meanwhile its four idle workers used 0.15% of a core.

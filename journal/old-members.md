@@ -17,7 +17,7 @@ given up on hearsay. Each `bug-*` file has one case. This page has the rules.
 | `set-aside` is pruned only after catching up, and never of a copy with writes that the catalog lacks. | `CatalogFolder` | Disk space |
 
 The `group` file is now version 2, and is converted by one atomic write. Earlier releases refuse it with a message. Catalogs that each of the four releases had grown and
-changed opened whole on separate processes, with old connection files and three kills during the first starts.
+changed opened whole on separate processes, with old connection files and three kills during the first starts. So did catalogs that each had recovered onto one member, and their folders, given to a worker of another cluster, left that alone.
 
 ## Where this departs from the first plan
 
@@ -46,5 +46,6 @@ changed opened whole on separate processes, with old connection files and three 
 
 ## Tests
 
-All new tests but those of the conversion were run against 22f48e5, with a shim for the changed signatures. `ChangingMembersTortureTest` injects no I/O errors; `IoErrorTest` has those.
+The tests of each fixed case fail on 22f48e5, with a shim for the changed signatures, and `ChangingMembersTortureTest` does for two of its four sizes. It has since passed with nine seeds, four of them on two cores.
+Eight rounds of real power cuts on three members lost none of 1,920 results, and set no copy aside. `ChangingMembersTortureTest` injects no I/O errors; `IoErrorTest` has those.
 `DiskFaultTest.theOnlyMemberWaitsForTheOperatorAfterLosingTheEndOfItsLog` waited for the damaged member to elect itself, which it no longer does. It now waits for its run to start.

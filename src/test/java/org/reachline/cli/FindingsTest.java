@@ -213,8 +213,8 @@ final class FindingsTest {
     @Test
     void failingFastPassesAPlannedEnd() throws IOException {
         String text = """
-                module Axis { place near = 60, gone, on = 1  transition out : near -> gone when on
-                  transition back : gone -> near when on  transition off : on -> }
+                module Axis { place near = 60, gone, lit = 1  transition out : near -> gone when lit
+                  transition back : gone -> near when lit  transition dim : lit -> }
                 configuration C { instance a : Axis  instance b : Axis  instance c : Axis }
                 allow deadlock in C""";
 

@@ -14,7 +14,7 @@ public interface RunFiles {
     CompletableFuture<Void> write(String name, byte[] bytes);
 
     /**
-     * Syncs a written file, and a copy on the first of the candidates that takes it. Gives the nodes that hold it, and
+     * Syncs a written file, and a copy on the first of the candidates that takes it, or else on another node. Gives the nodes that hold it, and
      * fails if there are candidates and none does.
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);

@@ -23,15 +23,18 @@ final class CopiedFiles implements RunFiles {
     private final String run;
     private final RunFolders folders;
     private final Transport transport;
+    private final CopyChoice keepers;
     private final Executor disk;
     private final Executor syncs;
 
     /** Syncs run apart, so that the reads and writes that workers wait for do not queue behind them. */
-    CopiedFiles(String run, RunFolders folders, Transport transport, Executor disk, Executor syncs) {
+    CopiedFiles(
+            String run, RunFolders folders, Transport transport, CopyChoice keepers, Executor disk, Executor syncs) {
         this.syncs = syncs;
         this.run = run;
         this.folders = folders;
         this.transport = transport;
+        this.keepers = keepers;
         this.disk = disk;
     }
 
@@ -43,13 +46,15 @@ final class CopiedFiles implements RunFiles {
     @Override
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
         CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
-        if (candidates.isEmpty()) {
+        List<Peer> targets = keepers.order(candidates);
+        if (targets.isEmpty()) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
         return synced.thenApplyAsync(_ -> folders.read(run, name).orElseThrow(), disk)
                 .thenCompose(content -> firstOf(
-                        candidates,
+                        targets,
                         peer -> call(peer, Operation.KEEP, name, content)
+                                .whenComplete((_, failure) -> keepers.note(peer, failure == null))
                                 .thenApply(_ -> List.of(transport.self(), peer))));
     }
 

@@ -1,6 +1,7 @@
 package org.reachline.explore.node;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +33,7 @@ public final class NodeExplorer implements Explorer {
 
     private final Transport transport;
     private final RunFolders folders;
+    private final CopyChoice keepers;
     private final MemoryPool memory;
     private final StateSpaces spaces;
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
@@ -48,8 +50,14 @@ public final class NodeExplorer implements Explorer {
         this.memory = memory;
         this.spaces = spaces;
         this.folders = folders;
+        keepers = new CopyChoice(transport.self());
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
         transport.serve(Topic.SEGMENTS, new FileServer(folders, disk, syncs)::serve);
+    }
+
+    /** Names nodes of the cluster that may keep copies of checkpoints when those of an attempt do not. */
+    public void useStandIns(List<Peer> nodes) {
+        keepers.useStandIns(nodes);
     }
 
     @Override
@@ -110,7 +118,7 @@ public final class NodeExplorer implements Explorer {
 
         @Override
         public RunFiles files(String run) {
-            return new CopiedFiles(run, folders, transport, queue.of(run), syncs);
+            return new CopiedFiles(run, folders, transport, keepers, queue.of(run), syncs);
         }
 
         @Override

@@ -29,6 +29,7 @@ import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
 class NodeExplorerTest {
@@ -47,13 +48,18 @@ class NodeExplorerTest {
         network.close();
     }
 
+    private NodeExplorer node(String name) {
+        return nodes.computeIfAbsent(
+                name,
+                _ -> new NodeExplorer(network.join(name), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
+    }
+
     private Exploration start(long attempt, String... names) {
-        for (String name : names) {
-            nodes.computeIfAbsent(
-                    name,
-                    _ -> new NodeExplorer(
-                            network.join(name), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
-        }
+        return start(attempt, List.of(), names);
+    }
+
+    private Exploration start(long attempt, List<Peer> spares, String... names) {
+        Stream.of(names).forEach(this::node);
         List<Assignment.Member> members = Stream.of(names)
                 .map(name -> new Assignment.Member(MemoryNetwork.peer(name), 1))
                 .toList();
@@ -66,7 +72,7 @@ class NodeExplorerTest {
                                 TASK,
                                 Grids.options(names.length, Long.MAX_VALUE, 3_600_000),
                                 members,
-                                List.of()),
+                                spares),
                         new CheckpointLog() {
                             @Override
                             public List<byte[]> entries() {
@@ -110,6 +116,22 @@ class NodeExplorerTest {
         Exploration second = start(2, "c", "d");
         Grids.assertExplored(second.outcome().join(), 6, 12);
         assertThat(nodes.get("c").storedRuns()).containsExactly("run");
+    }
+
+    @Test
+    void anotherNodeKeepsTheCopiesOnceAllSparesAreLost() {
+        List<Peer> lost = Stream.of("b", "c", "d").map(MemoryNetwork::peer).toList();
+        node("e");
+        node("a").useStandIns(Stream.of("a", "e").map(MemoryNetwork::peer).toList());
+        Exploration first = start(1, lost, "a");
+        awaitSomeStates(first);
+        first.suspend();
+        assertThatThrownBy(first.outcome()::join).hasCauseInstanceOf(InterruptedAttemptException.class);
+
+        assertThat(committed).hasSize(1);
+        assertThat(folder.resolve("e/run").toFile().list())
+                .contains("manifest-1-1")
+                .anyMatch(name -> name.startsWith("states-"));
     }
 
     @Test

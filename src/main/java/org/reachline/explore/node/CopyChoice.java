@@ -1,0 +1,53 @@
+package org.reachline.explore.node;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.reachline.explore.group.CopyTargets;
+import org.reachline.transport.Peer;
+
+/**
+ * Orders the nodes that are asked to keep a copy of a file. An attempt's own candidates are fixed when it starts, and may
+ * all be lost, so other nodes of the cluster stand behind them. Those that have failed come last. Thread-safe.
+ */
+final class CopyChoice {
+    private final Peer self;
+    private final List<Peer> standIns = new ArrayList<>();
+
+    /** From the one that failed longest ago. */
+    private final Set<Peer> failed = new LinkedHashSet<>();
+
+    CopyChoice(Peer self) {
+        this.self = self;
+    }
+
+    /** Takes note of some nodes that are in the cluster now. */
+    synchronized void useStandIns(List<Peer> nodes) {
+        List<Peer> before = List.copyOf(standIns);
+        standIns.clear();
+        standIns.addAll(nodes);
+        // So that not all nodes turn to the same one.
+        Collections.rotate(standIns, self.name().hashCode());
+        // One that has come back gets its turn again.
+        failed.removeIf(peer -> nodes.contains(peer) && !before.contains(peer));
+    }
+
+    synchronized List<Peer> order(List<Peer> candidates) {
+        Set<Peer> all = new LinkedHashSet<>(candidates);
+        all.addAll(standIns);
+        failed.stream().filter(all::contains).forEach(peer -> {
+            all.remove(peer);
+            all.add(peer);
+        });
+        return CopyTargets.among(self, List.copyOf(all));
+    }
+
+    synchronized void note(Peer keeper, boolean tookCopy) {
+        failed.remove(keeper);
+        if (!tookCopy) {
+            failed.add(keeper);
+        }
+    }
+}

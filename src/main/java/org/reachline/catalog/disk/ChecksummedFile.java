@@ -41,7 +41,7 @@ final class ChecksummedFile {
     static <T> T read(Path file, int newestVersion, Reader<T> reader) throws IOException {
         verify(file);
         try (InputStream input = Files.newInputStream(file)) {
-            var body = new DataInputStream(new BufferedInputStream(beforeChecksum(file, input), BUFFER_BYTES));
+            var body = new DataInputStream(new BufferedInputStream(beforeChecksum(input, Files.size(file)), BUFFER_BYTES));
             int version = body.readInt();
             if (version > newestVersion) {
                 throw new IOException("%s has format version %d, and this release reads only up to %d"
@@ -55,17 +55,18 @@ final class ChecksummedFile {
         if (Files.notExists(file)) {
             throw new DamageException(file + " is missing");
         }
-        if (Files.size(file) < 2 * Integer.BYTES) {
+        long size = Files.size(file);
+        if (size < 2 * Integer.BYTES) {
             throw new DamageException(file + " is cut short");
         }
         boolean intact = ReadFailure.reading(
-                file, input -> Checksum.reading(beforeChecksum(file, input)) == new DataInputStream(input).readInt());
+                file, input -> Checksum.reading(beforeChecksum(input, size)) == new DataInputStream(input).readInt());
         if (!intact) {
             throw new DamageException(file + " does not match its checksum");
         }
     }
 
-    private static InputStream beforeChecksum(Path file, InputStream input) throws IOException {
-        return ByteStreams.limit(input, Files.size(file) - Integer.BYTES);
+    private static InputStream beforeChecksum(InputStream input, long size) {
+        return ByteStreams.limit(input, size - Integer.BYTES);
     }
 }

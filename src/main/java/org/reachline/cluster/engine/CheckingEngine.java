@@ -14,7 +14,6 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.CheckpointLog;
-import org.reachline.explore.Explorer;
 import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.node.NodeExplorer;
 import org.reachline.store.FolderStore;
@@ -31,7 +30,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private final MemoryPool memory;
     private final ReplicatedStore store;
     private final Planner planner;
-    private final Explorer explorer;
+    private final NodeExplorer explorer;
     private final DiskWatch disk;
 
     // The leader limits the jobs of a node, and with them these queues.
@@ -79,6 +78,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     @Override
     public void useStoreNodes(List<Peer> nodes) {
         storeNodes = nodes;
+        explorer.useStandIns(nodes);
     }
 
     @Override

@@ -41,7 +41,8 @@ final class ChecksummedFile {
     static <T> T read(Path file, int newestVersion, Reader<T> reader) throws IOException {
         verify(file);
         try (InputStream input = Files.newInputStream(file)) {
-            var body = new DataInputStream(new BufferedInputStream(beforeChecksum(input, Files.size(file)), BUFFER_BYTES));
+            var body =
+                    new DataInputStream(new BufferedInputStream(beforeChecksum(input, Files.size(file)), BUFFER_BYTES));
             int version = body.readInt();
             if (version > newestVersion) {
                 throw new IOException("%s has format version %d, and this release reads only up to %d"

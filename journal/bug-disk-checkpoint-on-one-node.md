@@ -11,3 +11,5 @@
   that it held.
 
 Left open: a copy that is present but has rotted is found only when it is read.
+
+The first test had one seed, and passed without the fix too. It now has six, and looks at the states with which the next attempt begins.

@@ -9,3 +9,5 @@
 - **Cost:** None. A member that is short of files still restarts its run until it has some.
 
 The first guess, that `WARN_AND_RETURN` was the whole cause, was wrong. The new mark reported the second loss at once.
+
+The second cause was read in the source of Ratis. The case meets it only by chance, and passed once before it was fixed.

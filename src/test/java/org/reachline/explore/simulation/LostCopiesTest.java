@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
 import org.reachline.shard.packed.PackedSpace;
+import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -20,16 +21,19 @@ class LostCopiesTest {
             module Counter { place left = 17, done  transition count : left -> done }
             configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter }
             """));
-    private final Simulation world = LongStream.iterate(0, seed -> seed + 1)
-            .mapToObj(seed -> new Simulation(seed, task, 0, 4))
-            .filter(drawn -> drawn.space.real() instanceof PackedSpace
-                    && drawn.peers.stream().map(Peer::machine).distinct().count() == 4)
-            .findFirst()
-            .orElseThrow();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void checkpointsAfterTheLossOfTheCopiesOutliveTheSearchingNode(boolean comesBackEmpty) {
+        LongStream.iterate(0, seed -> seed + 1)
+                .mapToObj(seed -> new Simulation(seed, task, 0, 4))
+                .filter(world -> world.space.real() instanceof PackedSpace
+                        && world.peers.stream().map(Peer::machine).distinct().count() == 4)
+                .limit(6)
+                .forEach(world -> loseKeeperAndLaterSearcher(world, comesBackEmpty));
+    }
+
+    private void loseKeeperAndLaterSearcher(Simulation world, boolean comesBackEmpty) {
         Peer searcher = world.peers.get(0);
         Peer keeper = world.peers.get(1);
         List<Peer> spares = world.peers.subList(1, 3);
@@ -53,10 +57,12 @@ class LostCopiesTest {
         world.restart(world.node(searcher));
 
         Exploration second = world.startCalmly(List.of(world.peers.getLast()), spares);
+        // The outcome would not tell, since a search that outgrows its encoding later starts again.
+        world.timeline.runUntil(() -> second.progress().phase() == Progress.Phase.SEARCHING, Duration.ofHours(1));
+        assertThat(second.progress().states()).isGreaterThan(1);
         world.timeline.runUntil(second.outcome()::isDone, Duration.ofHours(1));
         assertThat(second.outcome()).isCompleted();
         Outcomes.assertRight(task, second.outcome().join());
-        assertThat(second.outcome().join().work().resumedStates()).isPositive();
         assertThat(world.breaches).isEmpty();
     }
 }

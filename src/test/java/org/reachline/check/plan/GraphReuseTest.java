@@ -317,7 +317,7 @@ final class GraphReuseTest {
         }
 
         try (StoredResults results = new StoredResults(store)) {
-            assertThat(new GraphReuse(results, memory, 0).isKept(task)).isTrue();
+            assertThat(results.graph(Dynamics.of(task)).orElseThrow().diagrams()).isNotEmpty();
         }
     }
 

@@ -317,7 +317,8 @@ final class GraphReuseTest {
         }
 
         try (StoredResults results = new StoredResults(store)) {
-            assertThat(results.graph(Dynamics.of(task)).orElseThrow().diagrams()).isNotEmpty();
+            assertThat(results.graph(Dynamics.of(task)).orElseThrow().diagrams())
+                    .isNotEmpty();
         }
     }
 

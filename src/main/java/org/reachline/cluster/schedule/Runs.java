@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -69,7 +70,8 @@ final class Runs {
         for (Job job : run.waiters) {
             job.awaited.remove(run);
             job.suspicion.progressed();
-            job.answeredStates += ending instanceof TaskEnding.Answered answered ? answered.states() : 0;
+            job.answeredStates = LongMath.saturatedAdd(
+                    job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
             Order.Reply reply = new Order.Reply(job.id(), run.name(), ending, !job.equals(credited));
             // The store has the other answers.
             boolean unstored = ending instanceof TaskEnding.Answered && !Planner.mayShareResults(run.spec.options());

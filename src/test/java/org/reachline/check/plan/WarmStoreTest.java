@@ -34,6 +34,8 @@ import org.reachline.testing.PlainExplorer;
 final class WarmStoreTest {
     private static final CheckOptions EXPLORING =
             new CheckOptions(true, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+    private static final CheckOptions COMPOSING =
+            new CheckOptions(true, CheckOptions.Method.COMPOSE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
     private static final CheckOptions KEEPING =
             new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);
 
@@ -113,7 +115,7 @@ final class WarmStoreTest {
     @Test
     void aKeptGraphWhosePathDoesNotReplayIsNotUsed() {
         MemoryPool memory = new MemoryPool(1 << 30);
-        plan(store, memory, pusher, KEEPING, right);
+        plan(store, memory, pusher, COMPOSING, right);
         MemoryStore spoiled = new MemoryStore();
         try (StoredResults from = new StoredResults(store);
                 StoredResults to = new StoredResults(spoiled)) {
@@ -159,9 +161,7 @@ final class WarmStoreTest {
 
     private static Answer plan(Store store, MemoryPool memory, byte[] task, CheckOptions options, Outcome explored) {
         FakeExploration search = new FakeExploration(1);
-        if (options.method() == CheckOptions.Method.EXPLORE) {
-            search.outcome().complete(explored);
-        }
+        search.outcome().complete(explored);
         try (Planner planner = new Planner(store, memory, 0, 0)) {
             return planner.start(task, options, LocalExplorer.group(1), _ -> search)
                     .answer()

@@ -20,17 +20,7 @@ import org.reachline.transport.Peer;
 
 /** A scout costs a search neither its verdict nor its checkpoint. */
 class ScoutingTest {
-    private final Task task = Task.of(Models.parse("""
-            module Line {
-              place filling = 1, full, labels = 23, table, open = 1, placing, count
-              transition fill : filling[1, 2] -> full
-              transition release : full + labels -> filling + table when table < 2
-              transition splice : -> 23 * labels when not labels
-              transition pick : open + table -> placing when count < 40
-              transition placed : placing[1, 2] -> open + count
-              transition close : 40 * count -> }
-            configuration Plant { instance line : Line }
-            """));
+    private final Task task = SimulationTest.deepLine();
     private final AtomicInteger scouts = new AtomicInteger();
 
     /** Works for ever, unless its work fails. */

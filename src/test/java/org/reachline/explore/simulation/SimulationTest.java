@@ -89,9 +89,8 @@ class SimulationTest {
         assertThat(reached.count(Coverage.Feature.WIDENED_TIMED)).isGreaterThanOrEqualTo(8);
     }
 
-    @Test
-    void aDeepGraphIsSearchedInStretchesWhateverFails() {
-        Task task = Task.of(Models.parse("""
+    static Task deepLine() {
+        return Task.of(Models.parse("""
                 module Line {
                   place filling = 1, full, labels = 23, table, open = 1, placing, count
                   transition fill : filling[1, 2] -> full
@@ -104,6 +103,11 @@ class SimulationTest {
                   instance line : Line
                   invariant far : not (line.labels == 20 and line.count == 9) }
                 """));
+    }
+
+    @Test
+    void aDeepGraphIsSearchedInStretchesWhateverFails() {
+        Task task = deepLine();
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         assertThat(LongStream.range(0, 48)
                         .parallel()

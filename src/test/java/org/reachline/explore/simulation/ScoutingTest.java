@@ -13,7 +13,6 @@ import org.reachline.shard.Scout;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.Task;
-import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.transport.Peer;

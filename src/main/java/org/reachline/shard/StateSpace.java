@@ -76,7 +76,7 @@ public interface StateSpace {
     }
 
     /**
-     * Returns a search for paths that is slow, but needs only about the memory of one owner with all states. The task has been
+     * Returns a search for paths that is slow, but keeps its states in files and needs little memory. The task has been
      * counted under this encoding. Throws {@link org.reachline.task.NoVerdictException} if it cannot even begin.
      */
     PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files);

@@ -1,5 +1,9 @@
 package org.reachline.shard;
 
+import org.reachline.testing.Models;
+import org.reachline.task.Goal;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -21,6 +25,17 @@ import org.reachline.testing.RandomModels;
 class FrugalPathsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 200);
 
+    /** Two counters go back a step at a time, and one all the way at once. Only a far corner leads to the fault. */
+    private static final String TRADING_COUNTERS = """
+            module Plant {
+              place a = %1$d, b = %1$d, c = %1$d, x, y, z, ok = 1, fault
+              transition upX : a -> x when ok  transition downX : x -> a when ok
+              transition upY : b -> y when ok  transition downY : y -> b when ok
+              transition upZ : c -> z when ok  transition empty : %1$d * z -> %1$d * c when ok
+              transition fail : ok%2$s + %3$d * x + %3$d * y + %3$d * z -> fault }
+            configuration Line { instance plant : Plant  invariant safe : not plant.fault }
+            """;
+
     @Test
     void clockSetsGiveAShortestPathToEveryGoal() {
         for (long seed = 0; seed < SEEDS; seed++) {
@@ -38,6 +53,29 @@ class FrugalPathsTest {
             StateSpace space = new PackedSpace(task, new PackedGraphs(task, Store.NONE), portions(seed));
             assertShortest(space, fittingEncoding(space, space.chooseEncoding()), seed);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1000", "true, 1500", "true, 2500", "false, 200", "false, 300", "false, 500"})
+    void statesThatExceedTheMemoryManyTimesCostNoPath(boolean timed, int kibibytes) {
+        int tokens = timed ? 50 : 80;
+        Task task = Task.of(Models.parse(TRADING_COUNTERS.formatted(tokens, timed ? "[0, 5]" : "", tokens - 2)));
+        StateSpace space = timed ? new ClockSetSpace(task, Portions.DEFAULT) : new PackedSpace(task);
+        byte[] encoding = timed ? new byte[MarkingCodec.WIDEST] : fittingEncoding(space, space.chooseEncoding());
+        MemoryPool memory = new MemoryPool(kibibytes << 10);
+        MemoryFiles files = new MemoryFiles();
+        List<Goal> goals = List.of(new Goal(Goal.Kind.INVARIANT, 0, 0), new Goal(Goal.Kind.DEADLOCK, 0, 0));
+
+        try (PathSearch search = space.frugalPaths(encoding, goals, memory, files)) {
+            while (search.advance()) {}
+
+            assertThat(search.witnesses())
+                    .hasSize(2)
+                    .allMatch(witness -> witness.moves().size() == 3 * (tokens - 2) + 1
+                            && PlainExplorer.confirms(task.model(), witness));
+        }
+        assertThat(files.contents).isEmpty();
+        assertThat(memory.usedBytes()).isZero();
     }
 
     private static Portions portions(long seed) {

@@ -142,15 +142,18 @@ final class AfterCount implements AutoCloseable {
     }
 
     /**
-     * Ends with what it has if that is the best answer to a failure, and tells whether it has. Paths can be sought without the
-     * owners. A lack of memory leaves the time locks unknown, whereas another attempt gets over a lost node.
+     * Ends with what it has if that is the best answer to a failure, and tells whether it has. A lack of memory leaves the time
+     * locks unknown, and the paths to the coordinator. Another attempt gets over a lost node or link, and is needed for the paths
+     * too, unless the coordinator could hold all states.
      */
     boolean endsAt(Message.Failure failure) {
         boolean ends = switch (stage) {
             case CLAIMS -> false;
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
             case FORWARD_PATHS, BOTH_PATHS ->
-                !failure.defect() && failure.reason() != NoVerdictException.Reason.CANCELLED;
+                failure.reason() == null
+                        ? !failure.defect() && owners.fitInto(session.environment().memory().limitBytes())
+                        : failure.reason() != NoVerdictException.Reason.CANCELLED;
         };
         if (ends) {
             end();

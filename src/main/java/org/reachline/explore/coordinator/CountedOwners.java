@@ -46,8 +46,13 @@ final class CountedOwners {
     boolean areWantedBack(long ownBytes) {
         Set<Peer> members =
                 parts.handle().members().stream().map(Assignment.Member::peer).collect(Collectors.toSet());
-        return countedBytes <= ownBytes
+        return fitInto(ownBytes)
                 && (parts.handle().suspending() || !members.containsAll(Seat.nodesOf(assignment.owners())));
+    }
+
+    /** Whether this much memory could hold all their states. */
+    boolean fitInto(long bytes) {
+        return countedBytes <= bytes;
     }
 
     /** Gives all the answers to some orders, once they are done. A search for a path is done with its first answer. */

@@ -34,14 +34,17 @@ import org.reachline.task.Task;
 import org.reachline.task.Witness;
 
 /**
- * Finds shortest paths by searching all states again, breadth first, on one thread. It needs no more memory than their visited set,
- * and so serves where a guided search has too little.
+ * Finds shortest paths by searching all states again, breadth first, on one thread. It serves where a guided search has too
+ * little memory.
  *
  * <p>Its queue lies in files and is kept. States are expanded in <i>chunks</i>, and it notes where each chunk's new successors
  * begin. So a state's predecessor is found by expanding one chunk again.
+ *
+ * <p>When memory runs out, it forgets the visited states but for the latest, and skips the {@link Repeats} among those that wait.
  */
 final class BreadthFirstPaths implements PathSearch {
     private static final int CHUNK_STATES = 512;
+    private static final int HELD_PER_KEPT = 3;
 
     private final Task task;
     private final StateGraph graph;
@@ -53,6 +56,8 @@ final class BreadthFirstPaths implements PathSearch {
     private final StateFiles queue;
     private final StateBuffer successors = new StateBuffer();
     private final long[] chunk;
+    private final long[] chunkPositions = new long[CHUNK_STATES];
+    private final Repeats repeats;
     private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
     private final Set<Goal> wanted;
 
@@ -66,6 +71,12 @@ final class BreadthFirstPaths implements PathSearch {
     private final List<Move> backwards = new ArrayList<>();
     private final FiringBudget firings = new FiringBudget();
     private @Nullable VisitedSet visited;
+
+    /** The states from here to the queue's end are yet to be put into a new visited set. */
+    private long recalled;
+
+    private long latestKept;
+    private long expandedWhenForgotten = -1;
     private long expanded;
     private long levelEnd;
     private int depth;
@@ -84,6 +95,7 @@ final class BreadthFirstPaths implements PathSearch {
         expander = graph.newExpander();
         queue = new StateFiles(shape, files, portions.batchBytes());
         chunk = new long[CHUNK_STATES * shape.words()];
+        repeats = new Repeats(queue, shape, pool);
         wanted = new HashSet<>(goals);
         goals.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.NOT_FOUND)));
     }
@@ -93,10 +105,8 @@ final class BreadthFirstPaths implements PathSearch {
         try {
             if (!met.isEmpty()) {
                 stepBack(met.removeFirst());
-            } else if (visited == null) {
-                begin();
-            } else {
-                expandChunk(visited);
+            } else if (!repeats.advance()) {
+                search();
             }
         } catch (NoVerdictException noRoom) {
             wanted.clear();
@@ -104,15 +114,51 @@ final class BreadthFirstPaths implements PathSearch {
         return !wanted.isEmpty() || !met.isEmpty();
     }
 
-    private void begin() {
-        visited = new VisitedSet(shape, pool, 1);
-        for (int entry : task.entries()) {
-            long[] state = graph.entry(entry);
-            queue.add(state, visited.keepNew(state, 1));
+    private void search() {
+        try {
+            if (visited == null) {
+                visited = new VisitedSet(shape, pool, 1);
+            } else if (queue.size() == 0) {
+                begin(visited);
+            } else if (recalled < queue.size()) {
+                int count = queue.read(recalled, CHUNK_STATES, chunk);
+                visited.keepNew(chunk, count);
+                recalled += count;
+            } else {
+                expandChunk(visited);
+            }
+        } catch (NoVerdictException noRoom) {
+            if (noRoom.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || visited == null || levelEnd == 0) {
+                throw noRoom;
+            }
+            forget(visited, noRoom);
         }
-        levelEnd = queue.size();
     }
 
+    /** Most steps that lead back end in the latest states. Without those, the search would spread backwards. */
+    private void forget(VisitedSet full, NoVerdictException noRoom) {
+        boolean stuck = expanded == expandedWhenForgotten;
+        if (stuck && latestKept == 0) {
+            throw noRoom;
+        }
+        latestKept = (stuck ? latestKept : Math.min(full.size(), queue.size())) / HELD_PER_KEPT;
+        recalled = queue.size() - latestKept;
+        expandedWhenForgotten = expanded;
+        full.close();
+        visited = null;
+        repeats.begin(expanded);
+    }
+
+    private void begin(VisitedSet known) {
+        for (int entry : task.entries()) {
+            long[] state = graph.entry(entry);
+            queue.add(state, known.keepNew(state, 1));
+        }
+        levelEnd = queue.size();
+        recalled = queue.size();
+    }
+
+    /** If memory runs out, the same chunk comes again. */
     private void expandChunk(VisitedSet known) {
         if (expanded == levelEnd) {
             levelEnd = queue.size();
@@ -123,12 +169,17 @@ final class BreadthFirstPaths implements PathSearch {
                 return;
             }
         }
-        int count = queue.read(expanded, (int) Math.min(CHUNK_STATES, levelEnd - expanded), chunk);
+        int read = queue.read(expanded, (int) Math.min(CHUNK_STATES, levelEnd - expanded), chunk);
+        int count = dropRepeats(read);
+        if (count == 0) {
+            expanded += read;
+            return;
+        }
         successors.setLength(0);
         int done = expander.expand(chunk, 0, count, successors);
         for (Expander.Sighting sighting : expander.sightings()) {
             if (wanted.remove(sighting.goal())) {
-                met.add(new Met(sighting.goal(), expanded + sighting.index()));
+                met.add(new Met(sighting.goal(), chunkPositions[sighting.index()]));
             }
         }
         int fresh = known.keepNew(successors.words(), successors.length() / shape.words());
@@ -137,8 +188,21 @@ final class BreadthFirstPaths implements PathSearch {
             chunkStarts.add(expanded);
             successorStarts.add(queue.size());
             queue.add(successors.words(), fresh);
+            recalled = queue.size();
         }
-        expanded += done;
+        expanded = chunkPositions[done - 1] + 1;
+    }
+
+    /** Returns how many of the chunk's states are left. */
+    private int dropRepeats(int count) {
+        int left = 0;
+        for (int index = 0; index < count; index++) {
+            if (!repeats.isRepeat(expanded + index)) {
+                System.arraycopy(chunk, index * shape.words(), chunk, left * shape.words(), shape.words());
+                chunkPositions[left++] = expanded + index;
+            }
+        }
+        return left;
     }
 
     private void stepBack(Met end) {
@@ -188,6 +252,7 @@ final class BreadthFirstPaths implements PathSearch {
     @Override
     public void close() {
         try (memory;
+                repeats;
                 queue) {
             if (visited != null) {
                 visited.close();

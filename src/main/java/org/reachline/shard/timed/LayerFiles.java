@@ -1,74 +1,74 @@
 package org.reachline.shard.timed;
 
+import org.reachline.symbolic.Layouts;
+import org.reachline.symbolic.LabelledSets;
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.SetReader;
 import org.reachline.clocks.SetWriter;
 import org.reachline.shard.SpillFiles;
 import org.reachline.store.NumberReader;
 import org.reachline.store.NumberWriter;
 
-/** A log of markings, each with a set and the number of its layer, in files. Closing it deletes them. One thread uses it. */
+/** A log of markings, each with a set, in files that any tables can read. Closing it deletes them. One thread uses it. */
 final class LayerFiles implements AutoCloseable {
-    private final ClockSets diagrams;
     private final SpillFiles files;
     private final int words;
-    private final int fileBytes;
-    private NumberWriter out = new NumberWriter();
-    private SetWriter writer;
-    private int fileCount;
+    private final long fileBytes;
+    private int size;
 
     /** The marking has all its words, and the set is interned. */
-    record Entry(int layer, int[] marking, int set) {}
+    record Entry(int[] marking, int set) {}
 
-    LayerFiles(ClockSets diagrams, SpillFiles files, int words, int fileBytes) {
-        this.diagrams = diagrams;
+    LayerFiles(SpillFiles files, int words, long fileBytes) {
         this.files = files;
         this.words = words;
         this.fileBytes = fileBytes;
-        writer = diagrams.newWriter();
     }
 
-    void add(Entry entry) {
-        out.write(entry.layer());
-        Arrays.stream(entry.marking()).forEach(out::writeWord);
-        writer.writeLabelled(entry.set(), out, out::write);
-        if (out.length() >= fileBytes) {
-            endFile();
+    /** Returns the number of files. */
+    int size() {
+        return size;
+    }
+
+    /** Adds a file with as many of some entries as fill it, unless there are none. */
+    void add(LabelledSets sets, Iterator<Entry> entries) {
+        NumberWriter out = new NumberWriter();
+        SetWriter writer = sets.diagrams().newWriter();
+        while (out.length() < fileBytes && entries.hasNext()) {
+            Entry entry = entries.next();
+            Arrays.stream(entry.marking()).forEach(out::writeWord);
+            writer.writeLabelled(entry.set(), out, layout -> Layouts.write(sets.layouts().get(layout), out));
         }
-    }
-
-    /** It must be called after each collection. Returns the number of files. */
-    int endFile() {
         if (out.length() > 0) {
-            files.write(fileCount++, Zstd.compress(out.toBytes(), 1));
-            out = new NumberWriter();
+            files.write(size++, Zstd.compress(out.toBytes(), 1));
         }
-        writer = diagrams.newWriter();
-        return fileCount;
     }
 
-    /** Returns a new list, whose sets last until the next collection. */
-    List<Entry> read(int file) {
+    /** Returns a new list of a file's entries with some markings. Their sets last until the next collection. */
+    List<Entry> read(LabelledSets sets, int file, Predicate<int[]> wanted) {
         NumberReader in = new NumberReader(Zstd.decompress(files.read(file)));
-        SetReader reader = diagrams.newReader();
+        SetReader reader = sets.diagrams().newReader();
         List<Entry> entries = new ArrayList<>();
+        int[] marking = new int[words];
         while (!in.atEnd()) {
-            int layer = in.readInt();
-            int[] marking = new int[words];
             Arrays.setAll(marking, _ -> in.readWord());
-            entries.add(new Entry(layer, marking, diagrams.intern(reader.readLabelled(in, in::readInt))));
+            int set = reader.readLabelled(in, () -> sets.layouts().read(in).id);
+            if (wanted.test(marking)) {
+                entries.add(new Entry(marking.clone(), sets.diagrams().intern(set)));
+            }
         }
         return entries;
     }
 
     @Override
     public void close() {
-        IntStream.range(0, fileCount).forEach(files::delete);
-        fileCount = 0;
+        IntStream.range(0, size).forEach(files::delete);
+        size = 0;
     }
 }

@@ -1,29 +1,24 @@
 package org.reachline.shard.timed;
 
 import static com.google.common.base.Preconditions.checkState;
-import static org.reachline.clocks.Sets.EMPTY;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
-import org.reachline.clocks.ClockSets;
+import org.jspecify.annotations.Nullable;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Portions;
+import org.reachline.shard.Rereading;
 import org.reachline.shard.SpillFiles;
-import org.reachline.symbolic.KeyTable;
-import org.reachline.symbolic.MarkingExpansion;
-import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
@@ -32,39 +27,57 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Witness;
 
 /**
- * Finds shortest paths by searching all states again, breadth first, on one thread. It holds only the visited sets and two
- * layers, and so serves where a guided search has too little memory.
+ * Finds shortest paths by searching all states again, breadth first, on one thread. It serves where a guided search has too
+ * little memory.
  *
- * <p>Each layer's new states go into a log on disk. A path is found by reading that once, from its end.
+ * <p>Its layers lie in a log on disk, where a path is found by reading them backwards. A <i>turn</i> expands some files of one
+ * layer, and adds their successors to the log. When memory runs out, the tables are dropped and the turn begins again with new
+ * ones. The files that were waiting by then get their visited states from a pass over the log.
  */
 final class LayeredPaths implements PathSearch {
-    private static final int STEPS_PER_SLICE = 256;
-
     /** A file's entries are held at once, and then take about this many times its size. */
     private static final int FILES_PER_BATCH = 16;
 
+    /** The successors of one file must fit the memory. */
+    private static final int FILES_PER_MEMORY = 256;
+
+    /** Memory holds a turn's states, those just before them, and their successors. */
+    private static final int TURNS_PER_MEMORY = 3;
+
+    private final MarkingCodec codec;
     private final MemoryAccount memory;
-    private final SetGraph graph;
-    private final MarkingExpansion expansion;
     private final Interpreter interpreter;
     private final LayerFiles log;
     private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
     private final FiringBudget firings = new FiringBudget();
+    private final Rereading rereading = new Rereading();
     private final Set<Goal> wanted;
-    private final KeyTable visited;
-
-    /** The states that the present layer, and the next, may add. */
-    private KeyTable offered;
-
-    private KeyTable next;
-    private int slot;
-    private int layer;
     private final Deque<Walk> walks = new ArrayDeque<>();
 
-    /** Those of a file's entries that the first walk has yet to see. */
-    private List<LayerFiles.Entry> unread = new ArrayList<>();
+    /** The first file of each layer. The last layer is being written, and the one before it expanded. */
+    private final IntArrayList layerStarts = IntArrayList.of(0);
 
-    /** A path that is being built from its end. Its first state lies in a layer, and the log before that in some files. */
+    private @Nullable LayerTables tables;
+    private Phase phase = Phase.BETWEEN_TURNS;
+    private int mostFilesOfTurn = Integer.MAX_VALUE;
+    private long visits;
+
+    // Positions in the log.
+    private int turnStart;
+    private int turnEnd;
+    private int nextFile;
+    private int turnStartOfTables;
+    private int forgottenEnd;
+
+    private enum Phase {
+        BETWEEN_TURNS,
+        SEEKING,
+        RECALLING,
+        EXPANDING,
+        WRITING
+    }
+
+    /** A path that is being built from its end. Its first state lies in a layer, and its predecessor before some file. */
     private static final class Walk {
         final Goal goal;
         final List<Move> backwards = new ArrayList<>();
@@ -84,130 +97,140 @@ final class LayeredPaths implements PathSearch {
 
     /** Every reachable marking fits the codec. Closing it closes the account. */
     LayeredPaths(MarkingCodec codec, List<Goal> goals, MemoryAccount memory, SpillFiles files, Portions portions) {
+        this.codec = codec;
         this.memory = memory;
         wanted = new HashSet<>(goals);
         goals.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.NOT_FOUND)));
-        graph = new SetGraph(codec, memory);
-        expansion = new MarkingExpansion(graph, wanted::contains);
         interpreter = new Interpreter(codec.nets().task().model());
-        log = new LayerFiles(graph.sets().diagrams(), files, codec.words(), portions.batchBytes() / FILES_PER_BATCH);
-        visited = newTable(-1);
-        offered = newTable(0);
-        next = newTable(1);
-        codec.nets()
-                .task()
-                .entries()
-                .forEach(entry -> graph.entry(entry, (marking, set) -> offer(offered, marking, set)));
-    }
-
-    private KeyTable newTable(int number) {
-        return new KeyTable(graph.codec().words(), HashCommon.mix(number + 2L), memory);
+        long fileBytes = Math.min(portions.batchBytes() / FILES_PER_BATCH, memory.roomBytes() / FILES_PER_MEMORY);
+        log = new LayerFiles(files, codec.words(), Math.max(1, fileBytes));
     }
 
     @Override
     public boolean advance() {
         try {
-            for (int step = 0; step < STEPS_PER_SLICE && hasWork(); step++) {
-                if (graph.sets().collectIfDue(visited.size(), this::update)) {
-                    log.endFile();
-                }
-                if (!walks.isEmpty()) {
-                    stepBack(walks.getFirst());
-                } else if ((slot = offered.nextFrom(slot)) < offered.cells.length) {
-                    visit(
-                            Arrays.copyOfRange(
-                                    offered.cells, slot, slot + graph.codec().words()),
-                            offered.value(slot));
-                    slot = offered.after(slot);
-                } else {
-                    turnLayer();
-                }
+            if (tables == null) {
+                tables = new LayerTables(codec, wanted::contains, log, memory);
+            } else if (!walks.isEmpty()) {
+                stepBack(walks.getFirst(), tables);
+            } else if (!wanted.isEmpty()) {
+                search(tables);
             }
         } catch (NoVerdictException noRoom) {
-            wanted.clear();
-            walks.clear();
+            if (noRoom.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !forget()) {
+                wanted.clear();
+                walks.clear();
+            }
         }
-        return hasWork();
-    }
-
-    private boolean hasWork() {
         return !wanted.isEmpty() || !walks.isEmpty();
     }
 
-    private void visit(int[] marking, int set) {
-        int at = visited.find(marking, 0);
-        long added = graph.sets().addNew(visited.value(at), set);
-        store(visited, at, marking, ClockSets.unionOf(added));
-        int fresh = graph.sets().diagrams().intern(ClockSets.newOf(added));
-        if (fresh != EMPTY) {
-            log.add(new LayerFiles.Entry(layer, marking, fresh));
-            expansion.open(marking, fresh);
-            for (Goal goal : expansion.goalsMet()) {
-                wanted.remove(goal);
-                walks.add(new Walk(goal, marking, expansion.stateMeeting(goal), layer, log.endFile()));
+    /** Drops the tables, and sizes the turns by what fitted them. Returns false if not even one file does. */
+    private boolean forget() {
+        tables = null;
+        memory.close();
+        int fitted = turnStart - turnStartOfTables;
+        mostFilesOfTurn =
+                fitted > 0 ? Math.ceilDiv(fitted, TURNS_PER_MEMORY) : Math.min(mostFilesOfTurn, log.size()) / 2;
+        turnStartOfTables = turnStart;
+        forgottenEnd = log.size();
+        phase = Phase.BETWEEN_TURNS;
+        return mostFilesOfTurn > 0;
+    }
+
+    private void search(LayerTables held) {
+        switch (phase) {
+            case BETWEEN_TURNS -> beginTurn(held);
+            case SEEKING -> {
+                held.seek(nextFile++);
+                if (nextFile == turnEnd) {
+                    rereading.beginPass();
+                    enter(Phase.RECALLING, 0);
+                }
             }
-            expansion.expand((target, image) -> offer(next, target, image));
+            case RECALLING -> {
+                if (nextFile < turnStart) {
+                    // Most steps that lead back end in the latest files. Without those, the search would spread backwards.
+                    held.recall(nextFile, turnStart - nextFile < mostFilesOfTurn, rereading);
+                    nextFile++;
+                } else {
+                    held.endSeeking();
+                    enter(Phase.EXPANDING, turnStart);
+                }
+            }
+            case EXPANDING -> {
+                held.expand(nextFile++, this::visit);
+                phase = nextFile < turnEnd ? phase : Phase.WRITING;
+            }
+            case WRITING -> {
+                if (!held.writeOffered()) {
+                    endTurn();
+                }
+            }
         }
     }
 
-    private void offer(KeyTable table, int[] marking, int set) {
-        int at = table.find(marking, 0);
-        int known = table.value(at);
-        store(
-                table,
-                at,
-                marking,
-                known == EMPTY
-                        ? graph.sets().diagrams().intern(set)
-                        : graph.sets().union(known, set));
-    }
-
-    private static void store(KeyTable table, int at, int[] marking, int set) {
-        if (table.value(at) == EMPTY) {
-            table.add(at, marking, 0, set);
+    private void beginTurn(LayerTables held) {
+        if (layerStarts.size() == 1) {
+            held.offerEntries();
+            phase = Phase.WRITING;
         } else {
-            table.setValue(at, set);
+            turnEnd = turnStart + Math.min(mostFilesOfTurn, layerStarts.topInt() - turnStart);
+            enter(turnStart < forgottenEnd ? Phase.SEEKING : Phase.EXPANDING, turnStart);
         }
     }
 
-    private void turnLayer() {
-        checkState(next.size() > 0, "no path leads to a goal that was met");
-        memory.free(offered.cells);
-        offered = next;
-        slot = 0;
-        next = newTable(++layer + 1);
-        if (layer > Witness.MAX_MOVES) {
-            wanted.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.TOO_LONG)));
-            wanted.clear();
+    private void enter(Phase next, int firstFile) {
+        phase = next;
+        nextFile = firstFile;
+    }
+
+    private void visit(LayerTables.Opened opened) {
+        visits++;
+        int layer = layerStarts.size() - 2;
+        for (Goal goal : opened.states().goalsMet()) {
+            walks.add(new Walk(
+                    goal, opened.marking(), opened.states().stateMeeting(goal), layer, layerStarts.getInt(layer)));
+            wanted.remove(goal);
         }
     }
 
-    private void stepBack(Walk walk) {
+    private void endTurn() {
+        phase = Phase.BETWEEN_TURNS;
+        turnStart = turnEnd;
+        if (turnStart == layerStarts.topInt()) {
+            checkState(turnStart < log.size(), "no path leads to a goal that was met");
+            layerStarts.add(log.size());
+            if (layerStarts.size() - 2 > Witness.MAX_MOVES) {
+                wanted.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.TOO_LONG)));
+                wanted.clear();
+            }
+        }
+    }
+
+    private void stepBack(Walk walk, LayerTables held) {
         if (walk.layer == 0) {
             witnesses.put(
                     walk.goal,
                     firings.admit(new Witness(
                             walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed()))));
             walks.removeFirst();
-            unread.clear();
-        } else if (unread.isEmpty()) {
-            unread = log.read(--walk.files);
-        } else {
-            LayerFiles.Entry entry = unread.removeLast();
-            if (entry.layer() == walk.layer - 1
-                    && expansion.open(entry.marking(), entry.set()).leadsTo(walk.marking, walk.state)) {
-                State source = expansion.predecessorOf(walk.marking, walk.state);
-                walk.backwards.add(interpreter.moveBetween(source, walk.state).orElseThrow());
-                walk.marking = entry.marking();
-                walk.state = source;
-                walk.layer--;
-            }
+            return;
         }
+        checkState(walk.files > layerStarts.getInt(walk.layer - 1), "a state has no predecessor");
+        boolean stepped = held.anyIn(walk.files - 1, opened -> stepBackInto(opened, walk));
+        walk.files = stepped ? layerStarts.getInt(--walk.layer) : walk.files - 1;
     }
 
-    private void update(IntUnaryOperator keep) {
-        List.of(visited, offered, next).forEach(table -> table.replaceValues(keep));
-        unread.replaceAll(entry -> new LayerFiles.Entry(entry.layer(), entry.marking(), keep.applyAsInt(entry.set())));
+    private boolean stepBackInto(LayerTables.Opened opened, Walk walk) {
+        boolean leads = opened.states().leadsTo(walk.marking, walk.state);
+        if (leads) {
+            State source = opened.states().predecessorOf(walk.marking, walk.state);
+            walk.backwards.add(interpreter.moveBetween(source, walk.state).orElseThrow());
+            walk.marking = opened.marking();
+            walk.state = source;
+        }
+        return leads;
     }
 
     @Override
@@ -217,7 +240,7 @@ final class LayeredPaths implements PathSearch {
 
     @Override
     public long visits() {
-        return visited.size();
+        return visits;
     }
 
     @Override

@@ -45,6 +45,8 @@ class LostOwnerTest {
                 () -> world.coverage.reached.contains(Coverage.Feature.JUDGED_ON_SEVERAL_NODES), Duration.ofHours(1));
         assertThat(exploration.outcome()).isNotDone();
         world.node(world.peers.getLast()).crash();
+        // So the coordinator misses the answer before its own search has got far.
+        world.node(world.peers.getFirst()).pause(Duration.ofMinutes(10).toNanos());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
         return exploration;
     }

@@ -1,5 +1,6 @@
 package org.reachline.shard;
 
+import java.util.SplittableRandom;
 import org.reachline.testing.Models;
 import org.reachline.task.Goal;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +77,43 @@ class FrugalPathsTest {
         }
         assertThat(files.contents).isEmpty();
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    /** Another task takes all free memory for one step, wherever the search then is. */
+    @Test
+    void forgettingAtAnyMomentLeavesThePathsRightAndShortest() {
+        int recovered = 0;
+        for (long seed = 0; seed < SEEDS; seed++) {
+            Task task = DenseModels.sampleOfWholeLanguage(seed).task();
+            List<Witness> expected = PlainExplorer.explore(task).witnesses();
+            MemoryPool memory = new MemoryPool(1 << 28);
+            SplittableRandom random = new SplittableRandom(seed);
+            boolean forgot = false;
+            try (PathSearch search = new ClockSetSpace(task, portions(seed))
+                    .frugalPaths(
+                            new byte[MarkingCodec.WIDEST],
+                            expected.stream().map(Witness::goal).toList(),
+                            memory,
+                            new MemoryFiles())) {
+                for (boolean more = true; more; ) {
+                    long before = memory.usedBytes();
+                    long taken = random.nextInt(6) == 0 ? memory.limitBytes() - before : 0;
+                    memory.reserve(taken);
+                    more = search.advance();
+                    memory.release(taken);
+                    forgot |= before > 0 && memory.usedBytes() == 0;
+                }
+                List<Witness> found = search.witnesses();
+                for (int index = 0; index < found.size(); index++) {
+                    if (!found.get(index).traceLeftOut()) {
+                        assertThat(PlainExplorer.confirms(task.model(), found.get(index))).as("seed %d", seed).isTrue();
+                        assertThat(found.get(index).moves()).hasSameSizeAs(expected.get(index).moves());
+                    }
+                }
+                recovered += forgot && found.stream().noneMatch(Witness::traceLeftOut) ? 1 : 0;
+            }
+        }
+        assertThat(recovered).isGreaterThan(SEEDS / 50);
     }
 
     private static Portions portions(long seed) {

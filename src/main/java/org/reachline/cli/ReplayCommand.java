@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.model.Property;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -89,7 +90,8 @@ final class ReplayCommand implements Callable<Integer> {
                             && claim.trace() != null
                             && !claim.trace().contains(null),
                     "it needs a kind, a configuration and a list of entries named trace");
-            return new TraceFile(claim, Json.read(json, Asked.class).formula());
+            boolean answersQuery = claim.concernsOwnProperty() && Property.QUERY.equals(claim.property());
+            return new TraceFile(claim, answersQuery ? Json.read(json, Asked.class).formula() : null);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(traceFile + " is not a trace file: " + e.getMessage(), e);
         }

@@ -1,10 +1,10 @@
 package org.reachline.compose;
 
+import org.reachline.task.FoundPaths;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
@@ -51,8 +50,7 @@ final class WitnessSearch {
     /** The moments that meet each goal that has no path yet. */
     private final Map<Target, Forest.Root> open = new LinkedHashMap<>();
 
-    private final Map<Target, Witness> found = new HashMap<>();
-    private final FiringBudget firings = new FiringBudget();
+    private final FoundPaths found = new FoundPaths();
     private final List<Visit> guidedEnds = new ArrayList<>();
 
     /** For how many goals in a row no path of their own was found. Each halves the work for the next one's. */
@@ -112,7 +110,7 @@ final class WitnessSearch {
                 seek(target, tuning.guidedWitnessWork(), tuning.tracesOnSets());
             }
         }
-        return targets.stream().map(found::get).toList();
+        return targets.stream().map(Target::goal).map(found::of).toList();
     }
 
     /** If a path of its own takes long, the search also branches off the paths to other goals. */
@@ -218,7 +216,7 @@ final class WitnessSearch {
     }
 
     private void settle(Target target, Witness witness) {
-        found.put(target, firings.admit(witness));
+        found.add(witness);
         requireNonNull(open.remove(target)).close();
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import java.util.ArrayList;
+import org.reachline.task.ShortestTraces;
 import java.math.BigInteger;
 import java.util.List;
 import org.reachline.concurrent.Interruption;
@@ -7,10 +9,8 @@ import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
 
 /** Answers a task's claims from the sets of its reachable states, whichever method holds those. */
 public final class ClaimJudge {
@@ -18,9 +18,9 @@ public final class ClaimJudge {
     private final ReachableSets sets;
     private final Interpreter interpreter;
     private final State initial;
-    private final FiringBudget firings = new FiringBudget();
+    private final List<Verdict> verdicts = new ArrayList<>();
+    private final ShortestTraces<Integer> traces = new ShortestTraces<>();
     private int lastSet = ReachableSets.ALL;
-    private int movesLeft = Witness.MAX_MOVES;
 
     private ClaimJudge(Task task, ReachableSets sets) {
         this.sets = sets;
@@ -29,25 +29,32 @@ public final class ClaimJudge {
         initial = State.declared(task.model(), task.entries().getFirst());
     }
 
-    /** Returns a verdict for each claim, in order. It blocks while the sets do. */
+    /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
     public static List<Verdict> judge(Task task, ReachableSets sets) {
         ClaimJudge judge = new ClaimJudge(task, sets);
-        return task.claims().stream().map(judge::judge).toList();
+        task.claims().forEach(claim -> judge.add(judge.judge(claim)));
+        return List.copyOf(judge.verdicts);
+    }
+
+    private void add(Verdict verdict) {
+        verdicts.add(verdict);
+        if (verdict.trace() != null) {
+            traces.add(verdicts.size() - 1, verdict.trace().moves())
+                    .forEach(index -> verdicts.set(index, verdicts.get(index).withoutMoves()));
+        }
     }
 
     private Verdict judge(Claim claim) {
         Interruption.poll();
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
-            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, movesLeft, firings);
-            Verdict verdict = switch (claim) {
+            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, traces);
+            return switch (claim) {
                 case Claim.Holds holds -> new CtlCheck(algebra, sets, trace).judge(holds.formula());
                 case Claim.LeadsTo leads -> new ResponseCheck(task.model(), algebra, sets, trace).judge(leads);
                 case Claim.Free free -> new GoalSearch(task, sets).judge(free, algebra, trace);
                 case Claim.Count count -> count(algebra.satisfying(count.formula()), trace);
                 case Claim.Bound bound -> new Verdict(true, BigInteger.valueOf(bound(bound.sums(), algebra)), null);
             };
-            movesLeft -= verdict.trace() == null ? 0 : verdict.trace().moves().size();
-            return verdict;
         }
     }
 

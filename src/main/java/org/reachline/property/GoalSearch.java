@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.task.ShortestTraces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -12,7 +13,6 @@ import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
@@ -160,7 +160,7 @@ public final class GoalSearch {
                         : sets.members(algebra.somePath(ReachableSets.ALL, set), entries)
                                 .nextSetBit(0));
         TraceBuilder builder =
-                new TraceBuilder(new Interpreter(model), sets, start, Witness.MAX_MOVES, new FiringBudget());
+                new TraceBuilder(new Interpreter(model), sets, start, new ShortestTraces<>());
         Verdict.Trace trace = builder.build(() -> builder.goTo(ReachableSets.ALL, set));
         return new Witness(goal, start.configuration(), trace.moves(), trace.path());
     }

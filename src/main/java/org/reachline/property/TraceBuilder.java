@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.task.ShortestTraces;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -22,7 +23,6 @@ import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 
@@ -30,8 +30,8 @@ import org.reachline.task.Witness;
 final class TraceBuilder {
     private final Interpreter interpreter;
     private final ReachableSets sets;
-    private final int maxMoves;
-    private final FiringBudget budget;
+    private final long maxMoves;
+    private final long maxFirings;
     private final List<Move> moves = new ArrayList<>();
     /**
      * The digests of the states from which a round of a loop has begun, with the index of its first move. The states of
@@ -53,11 +53,12 @@ final class TraceBuilder {
         }
     }
 
-    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, int maxMoves, FiringBudget budget) {
-        this.budget = budget;
+    /** It gives up a trace that would have no room beside its rivals. */
+    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, ShortestTraces<?> rivals) {
         this.interpreter = interpreter;
         this.sets = sets;
-        this.maxMoves = maxMoves;
+        maxMoves = rivals.mostMoves();
+        maxFirings = rivals.mostFirings();
         end = initial;
     }
 
@@ -65,9 +66,7 @@ final class TraceBuilder {
     Verdict.Trace build(Runnable pieces) {
         try {
             pieces.run();
-            return budget.admit(moves)
-                    ? new Verdict.Trace(List.copyOf(moves), loop, Witness.Path.WHOLE)
-                    : Verdict.Trace.leftOut(Witness.Path.TOO_LONG);
+            return new Verdict.Trace(List.copyOf(moves), loop, Witness.Path.WHOLE);
         } catch (LeftOut leftOut) {
             return Verdict.Trace.leftOut(leftOut.why);
         }
@@ -193,7 +192,7 @@ final class TraceBuilder {
 
     private void take(Edge edge) {
         firings += edge.move().firings();
-        if (moves.size() >= maxMoves || firings > budget.room()) {
+        if (moves.size() >= maxMoves || firings > maxFirings) {
             throw new LeftOut(Witness.Path.TOO_LONG);
         }
         moves.add(edge.move());

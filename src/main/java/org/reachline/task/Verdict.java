@@ -30,6 +30,11 @@ public record Verdict(
         }
     }
 
+    /** Returns the same verdict without its trace's moves, which are too many to keep. */
+    public Verdict withoutMoves() {
+        return new Verdict(holds, value, Trace.leftOut(Witness.Path.TOO_LONG));
+    }
+
     /** Returns the same verdict with its trace's moves in other terms. */
     public Verdict mapMoves(UnaryOperator<List<Move>> mapping) {
         return trace == null

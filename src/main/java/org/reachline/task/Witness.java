@@ -2,10 +2,7 @@ package org.reachline.task;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.reachline.model.Move;
 
 /**
@@ -16,7 +13,7 @@ import org.reachline.model.Move;
  * #UNKNOWN_ENTRY}, and proves its goal only to those who know that <em>all</em> the task's entries are reachable.
  */
 public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
-    /** The most moves that the traces of one task, or of one result, have between them. */
+    /** The most moves that the traces of one result have between them, or those of one task's findings or exits. */
     public static final int MAX_MOVES = 250_000;
 
     /**
@@ -60,29 +57,10 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
         return traceLeftOut() ? this : new Witness(goal, entry, List.of(), Path.TOO_LONG);
     }
 
-    /** Returns the same witnesses in the same order, of which the shortest keep their traces, up to the limit. */
+    /** Returns the same witnesses in the same order, as {@link FoundPaths} keeps them. */
     public static List<Witness> withinLimit(List<Witness> witnesses) {
-        List<Witness> limited = new ArrayList<>(witnesses);
-        long[] ownFirings = witnesses.stream()
-                .mapToLong(witness -> Move.firings(witness.moves))
-                .toArray();
-        List<Integer> shortestFirst = IntStream.range(0, limited.size())
-                .boxed()
-                .sorted(Comparator.<Integer>comparingInt(
-                                index -> limited.get(index).moves.size())
-                        .thenComparingLong(index -> ownFirings[index]))
-                .toList();
-        long moves = 0;
-        long firings = 0;
-        for (int index : shortestFirst) {
-            Witness witness = limited.get(index);
-            if (moves + witness.moves.size() > MAX_MOVES || firings + ownFirings[index] > MAX_FIRINGS) {
-                limited.set(index, witness.withoutMoves());
-            } else {
-                moves += witness.moves.size();
-                firings += ownFirings[index];
-            }
-        }
-        return List.copyOf(limited);
+        FoundPaths paths = new FoundPaths();
+        witnesses.forEach(paths::add);
+        return paths.list();
     }
 }

@@ -1,11 +1,14 @@
 package org.reachline.witness;
 
+import java.util.Set;
+import java.util.EnumSet;
+import org.reachline.task.FoundPaths;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.witness.ReachedMarkings.NONE;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +20,6 @@ import org.reachline.shard.Sighting;
 import org.reachline.symbolic.MarkingExpansion;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.marking.MarkingCodec;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -40,18 +42,20 @@ final class WitnessSearch implements AutoCloseable {
     private final PathBuilder paths;
     private final MarkingExpansion expansion;
     private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
-    private final List<Witness> found = new ArrayList<>();
+    private final Set<Goal.Kind> kinds = EnumSet.noneOf(Goal.Kind.class);
+    private final FoundPaths found;
 
     /** The goals that a visit has met, and whose paths are not yet begun. */
     private final Queue<Reached> reached = new ArrayDeque<>();
 
-    private final FiringBudget firings = new FiringBudget();
     private PathBuilder.@Nullable Walk walk;
     // The end of the latest walk, and what it gave.
     private @Nullable Reached walked;
     private @Nullable Witness latest;
 
-    private long movesLeft;
+    /** No deeper goal would keep its trace. */
+    private long deepest;
+
     private boolean cutOff;
 
     private record Reached(Goal goal, int visit) {
@@ -63,7 +67,9 @@ final class WitnessSearch implements AutoCloseable {
 
     /** Each sighting is of a reachable state. Throws {@link org.reachline.task.NoVerdictException} without memory. */
     WitnessSearch(Task task, List<Sighting> sightings, MemoryPool pool, int mostMoves) {
-        movesLeft = mostMoves;
+        found = new FoundPaths(mostMoves);
+        deepest = mostMoves;
+        sightings.forEach(sighting -> kinds.add(sighting.goal().kind()));
         sightings.forEach(sighting -> wanted.put(sighting.goal(), sighting));
         memory = new MemoryAccount(pool);
         try {
@@ -82,7 +88,7 @@ final class WitnessSearch implements AutoCloseable {
 
     /** Returns the witnesses so far. */
     List<Witness> found() {
-        return List.copyOf(found);
+        return found.list();
     }
 
     boolean finished() {
@@ -102,7 +108,8 @@ final class WitnessSearch implements AutoCloseable {
                 log.update(keep);
             });
             if (walk != null) {
-                walk.stepBack(movesLeft, firings.room()).ifPresent(this::endWalk);
+                Goal.Kind kind = requireNonNull(walked).goal().kind();
+                walk.stepBack(found.mostMoves(kind), found.mostFirings(kind)).ifPresent(this::endWalk);
             } else if (!reached.isEmpty()) {
                 beginWalk(reached.remove());
             } else {
@@ -126,8 +133,8 @@ final class WitnessSearch implements AutoCloseable {
         int arrival = markings.lastArrival(marking);
         int depth = log.arrival(arrival).depth();
         int fresh = markings.visit(marking);
-        cutOff |= depth > movesLeft;
-        if (depth > movesLeft || fresh == EMPTY) {
+        cutOff |= depth > deepest;
+        if (depth > deepest || fresh == EMPTY) {
             return;
         }
         int visit = log.add(new VisitLog.Visit(marking, fresh, arrival, depth));
@@ -142,12 +149,11 @@ final class WitnessSearch implements AutoCloseable {
     }
 
     private void beginWalk(Reached end) {
-        if (log.visit(end.visit()).depth() > movesLeft) {
+        if (log.visit(end.visit()).depth() > found.mostMoves(end.goal().kind())) {
             leaveOutTrace(end.goal());
         } else if (walked != null
                 && latest != null
-                && walked.sharesPathWith(end)
-                && latest.moves().size() <= movesLeft) {
+                && walked.sharesPathWith(end)) {
             endWalk(new Witness(end.goal(), latest.entry(), latest.moves(), latest.path()));
         } else {
             walked = end;
@@ -158,8 +164,8 @@ final class WitnessSearch implements AutoCloseable {
     private void endWalk(Witness witness) {
         walk = null;
         latest = witness;
-        found.add(firings.admit(witness));
-        movesLeft -= found.getLast().moves().size();
+        found.add(witness);
+        deepest = kinds.stream().mapToLong(found::mostMoves).max().orElseThrow();
     }
 
     private void leaveOutTrace(Goal goal) {

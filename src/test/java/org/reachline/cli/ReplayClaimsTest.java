@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -81,6 +83,15 @@ final class ReplayClaimsTest {
                         .expect(1)
                         .out())
                 .contains("planned end");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"kind\": \"deadlock\"", "\"kind\": \"invariant\", \"invariant\": \"gone\""})
+    void aFormulaBesideAnotherClaimIsNotCalledSatisfied(String claim) throws IOException {
+        String model = "module Idle { place p = 1 }  configuration A { instance i : Idle  invariant gone : not i.p }";
+        String trace = "{%s, \"configuration\": \"A\", \"formula\": \"1 > 2\", \"trace\": []}".formatted(claim);
+
+        assertThat(replay(model, trace).expect(0).out()).contains("The trace holds").doesNotContain("formula");
     }
 
     @Test

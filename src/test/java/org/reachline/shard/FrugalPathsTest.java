@@ -1,25 +1,25 @@
 package org.reachline.shard;
 
-import java.util.SplittableRandom;
-import org.reachline.testing.Models;
-import org.reachline.task.Goal;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.encoding.PackedGraphs;
 import org.reachline.graph.OutgrownException;
 import org.reachline.shard.packed.PackedSpace;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.store.Store;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.MemoryFiles;
+import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 
@@ -63,7 +63,7 @@ class FrugalPathsTest {
         Task task = Task.of(Models.parse(TRADING_COUNTERS.formatted(tokens, timed ? "[0, 5]" : "", tokens - 2)));
         StateSpace space = timed ? new ClockSetSpace(task, Portions.DEFAULT) : new PackedSpace(task);
         byte[] encoding = timed ? new byte[MarkingCodec.WIDEST] : fittingEncoding(space, space.chooseEncoding());
-        MemoryPool memory = new MemoryPool(kibibytes << 10);
+        MemoryPool memory = new MemoryPool(1024L * kibibytes);
         MemoryFiles files = new MemoryFiles();
         List<Goal> goals = List.of(new Goal(Goal.Kind.INVARIANT, 0, 0), new Goal(Goal.Kind.DEADLOCK, 0, 0));
 
@@ -106,8 +106,11 @@ class FrugalPathsTest {
                 List<Witness> found = search.witnesses();
                 for (int index = 0; index < found.size(); index++) {
                     if (!found.get(index).traceLeftOut()) {
-                        assertThat(PlainExplorer.confirms(task.model(), found.get(index))).as("seed %d", seed).isTrue();
-                        assertThat(found.get(index).moves()).hasSameSizeAs(expected.get(index).moves());
+                        assertThat(PlainExplorer.confirms(task.model(), found.get(index)))
+                                .as("seed %d", seed)
+                                .isTrue();
+                        assertThat(found.get(index).moves())
+                                .hasSameSizeAs(expected.get(index).moves());
                     }
                 }
                 recovered += forgot && found.stream().noneMatch(Witness::traceLeftOut) ? 1 : 0;

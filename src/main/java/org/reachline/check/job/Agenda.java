@@ -166,9 +166,14 @@ final class Agenda {
 
     /** Replays and names some findings, whose entries are confirmed. */
     Map<Goal, Counterexample> counterexamples(List<Witness> findings) {
+        return counterexamples(findings, new TraceRoom());
+    }
+
+    /** The same for a result whose other traces have asked for its room. */
+    Map<Goal, Counterexample> counterexamples(List<Witness> findings, TraceRoom room) {
         Routes routes =
                 confirmations.routesTo(findings.stream().map(Witness::entry).toList());
-        return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings);
+        return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings, room);
     }
 
     /** Returns a verdict for each claim, given the {@link #cover}. */

@@ -118,7 +118,9 @@ final class Conclusion {
             }
         });
         CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));
-        return new Verdicts(parsed, answers, agenda.counterexamples(found), own)
+        TraceRoom room = new TraceRoom();
+        OwnProperties ownProperties = new OwnProperties(parsed, own, room);
+        return new Verdicts(parsed, answers, agenda.counterexamples(found, room), ownProperties)
                 .result(
                         label,
                         work,

@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -8,7 +9,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +22,12 @@ import org.reachline.task.Witness;
 
 /**
  * Turns witnesses into the counterexamples of one result, but only after the plain interpreter has replayed them. The
- * shortest keep their traces, up to the limits of a result. One whose replay is interrupted is left out. Use once.
+ * shortest keep their traces, as far as the result has room. One whose replay is interrupted is left out. Use once.
  *
  * <p>An exit keeps nothing, so it leads to the declared marking from which the next witness starts. Each witness is
  * therefore replayed on its own and once, however many counterexamples pass through it.
  */
 final class Counterexamples {
-    static final long MAX_CHARACTERS = 16_000_000;
-    static final String LEFT_OUT = String.format(
-            Locale.ROOT,
-            "the trace is left out, since those of one result may have %,d steps and %,d characters of names in all, and must be found within the memory and the time limit",
-            Witness.MAX_MOVES,
-            MAX_CHARACTERS);
-
     private final Model model;
     private final Witnesses witnesses;
     private final BuiltInProperties properties;
@@ -53,9 +46,10 @@ final class Counterexamples {
      * Returns a counterexample for each goal of some findings, whose entries are confirmed. They are in the order of
      * their configurations, in each with the deadlock first and then the violations by name.
      *
+     * @param room all other traces of the result have asked for it
      * @throws IllegalStateException if a path is none, or does not end as its witness claims
      */
-    Map<Goal, Counterexample> of(List<Witness> findings) {
+    Map<Goal, Counterexample> of(List<Witness> findings, TraceRoom room) {
         List<Map.Entry<Goal, Trace>> traces = new ArrayList<>();
         findings.forEach(finding -> traces.add(Map.entry(finding.goal(), extend(traceTo(finding.entry()), finding))));
         Comparator<Goal> reported = Comparator.comparingInt(Goal::configuration)
@@ -65,19 +59,11 @@ final class Counterexamples {
         traces.sort(Comparator.<Map.Entry<Goal, Trace>>comparingLong(
                         entry -> entry.getValue().length())
                 .thenComparing(Map.Entry::getKey, reported));
+        Map<Goal, Trace> shortest = new LinkedHashMap<>();
+        traces.forEach(entry -> shortest.putIfAbsent(entry.getKey(), entry.getValue()));
+        shortest.values().forEach(room::ask);
         Map<Goal, Counterexample> found = new TreeMap<>(reported);
-        long length = 0;
-        long characters = 0;
-        for (Map.Entry<Goal, Trace> entry : traces) {
-            if (!found.containsKey(entry.getKey())) {
-                length += entry.getValue().length();
-                characters += entry.getValue().characters();
-                boolean fits = length <= Witness.MAX_MOVES && characters <= MAX_CHARACTERS;
-                found.put(
-                        entry.getKey(),
-                        name(entry.getKey(), fits ? entry.getValue().entries() : null));
-            }
-        }
+        shortest.forEach((goal, trace) -> found.put(goal, name(goal, room.holds(trace) ? trace.entries() : null)));
         return found;
     }
 
@@ -93,7 +79,7 @@ final class Counterexamples {
                 kind == Counterexample.Kind.PROPERTY ? nameOf(goal) : null,
                 model.configurations().get(goal.configuration()).name(),
                 trace == null ? List.of() : trace,
-                trace == null ? LEFT_OUT : null);
+                trace == null ? TraceRoom.LEFT_OUT : null);
     }
 
     private String nameOf(Goal goal) {

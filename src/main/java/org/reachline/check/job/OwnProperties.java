@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -29,25 +31,36 @@ final class OwnProperties {
     private final Model model;
     private final Interpreter interpreter;
     private final Jams jams;
-    private long charactersLeft = Counterexamples.MAX_CHARACTERS;
+    private final List<Property> properties;
+    private final List<Verdict> verdicts;
+    private final TraceRoom room;
 
-    private OwnProperties(Model model) {
-        this.model = model;
+    /** The traces that were found. */
+    private final Map<Property, Trace> traces = new IdentityHashMap<>();
+
+    /** Takes a verdict for each property, in the model's terms, and asks for room for their traces. */
+    OwnProperties(ParsedModel parsed, List<Verdict> verdicts, TraceRoom room) {
+        checkState(verdicts.size() == parsed.properties().size(), "a property has not been judged");
+        this.verdicts = verdicts;
+        this.room = room;
+        model = parsed.model();
+        properties = parsed.properties();
         interpreter = new Interpreter(model);
         jams = new Jams(interpreter);
+        Streams.forEachPair(properties.stream(), verdicts.stream(), (property, verdict) -> {
+            if (verdict.trace() != null && verdict.trace().path() == Witness.Path.WHOLE) {
+                Trace named = Trace.EMPTY.followedBy(model.initial(), verdict.trace().moves(), model);
+                traces.put(property, named);
+                room.ask(named);
+            }
+        });
     }
 
-    /** Takes a verdict for each property, in the model's terms. Throws {@link IllegalStateException} if a trace is wrong. */
-    static List<PropertyResult> of(ParsedModel parsed, List<Verdict> verdicts) {
-        checkState(verdicts.size() == parsed.properties().size(), "a property has not been judged");
-        return verdicts.isEmpty()
-                ? List.of()
-                : Streams.zip(
-                                parsed.properties().stream(),
-                                verdicts.stream(),
-                                new OwnProperties(parsed.model())::resultIfDecided)
-                        .flatMap(Optional::stream)
-                        .toList();
+    /** Throws {@link IllegalStateException} if a trace is wrong. */
+    List<PropertyResult> results() {
+        return Streams.zip(properties.stream(), verdicts.stream(), this::resultIfDecided)
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private Optional<PropertyResult> resultIfDecided(Property property, Verdict verdict) {
@@ -66,7 +79,7 @@ final class OwnProperties {
                 property.name(),
                 verdict.holds(),
                 verdict.value(),
-                trace == null ? null : counterexample(property.name(), trace, end),
+                trace == null ? null : counterexample(property, trace, end),
                 null,
                 null,
                 verdict.holds() ? null : property.location(),
@@ -85,19 +98,18 @@ final class OwnProperties {
         return state;
     }
 
-    private Counterexample counterexample(String property, Verdict.Trace trace, @Nullable State end) {
-        Trace named = Trace.EMPTY.followedBy(model.initial(), trace.moves(), model);
-        boolean given = end != null && named.characters() <= charactersLeft;
-        charactersLeft -= given ? named.characters() : 0;
+    private Counterexample counterexample(Property property, Verdict.Trace trace, @Nullable State end) {
+        Trace named = traces.getOrDefault(property, Trace.EMPTY);
+        boolean given = end != null && room.holds(named);
         return new Counterexample(
                 Counterexample.Kind.PROPERTY,
                 null,
-                property,
+                property.name(),
                 model.configurations()
                         .get(end == null ? model.initial() : end.configuration())
                         .name(),
                 given ? named.entries() : List.of(),
                 given && trace.loop() != Verdict.Trace.NO_LOOP ? trace.loop() : null,
-                given ? null : Counterexamples.LEFT_OUT);
+                given ? null : TraceRoom.LEFT_OUT);
     }
 }

@@ -21,7 +21,6 @@ import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.task.Goal;
 import org.reachline.task.Share;
-import org.reachline.task.Verdict;
 import org.reachline.task.Work;
 import org.reachline.warning.CycleSample;
 import org.reachline.warning.Warning;
@@ -34,7 +33,7 @@ final class Verdicts {
     private final ParsedModel parsed;
     private final Map<Goal, Counterexample> counterexamples;
 
-    private final List<Verdict> own;
+    private final OwnProperties own;
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
@@ -42,7 +41,7 @@ final class Verdicts {
             ParsedModel parsed,
             List<PartAnswer> answers,
             Map<Goal, Counterexample> counterexamples,
-            List<Verdict> own) {
+            OwnProperties own) {
         this.parsed = parsed;
         this.counterexamples = counterexamples;
         this.own = own;
@@ -98,7 +97,7 @@ final class Verdicts {
                 Stream.concat(
                                 new PropertyVerdicts(parsed, properties, shares, counterexamples)
                                         .judge(warnings, doubts).stream(),
-                                OwnProperties.of(parsed, own).stream())
+                                own.results().stream())
                         .toList(),
                 Stream.concat(Undecided.ofQuery(parsed.properties()), undecided.stream())
                         .toList(),

@@ -1,15 +1,11 @@
 package org.reachline.check.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.reachline.concurrent.Interruption;
 import org.reachline.shard.Sighting;
-import org.reachline.task.Goal;
+import org.reachline.task.FoundPaths;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
@@ -31,19 +27,19 @@ final class LateTracing {
 
     /** Returns a witness for each sighting. Exits are sought last. */
     List<Witness> trace(Task task, List<Sighting> sightings) {
-        Map<Goal, Witness> found = new LinkedHashMap<>();
+        FoundPaths found = new FoundPaths();
         List<Sighting> missing = Sighting.exitsLast(sightings);
         while (true) {
             try (Tracer tracer = new Tracer(task, missing, memory, Witness.MAX_MOVES)) {
                 advanceInTime(tracer);
-                tracer.witnesses().forEach(witness -> found.put(witness.goal(), witness));
+                tracer.witnesses().stream().filter(witness -> witness.path() != Witness.Path.NOT_FOUND).forEach(found::add);
             }
             missing = missing.stream()
-                    .filter(sighting ->
-                            requireNonNull(found.get(sighting.goal())).path() == Witness.Path.NOT_FOUND)
+                    .filter(sighting -> !found.has(sighting.goal()))
                     .toList();
             if (missing.isEmpty() || !hasTime()) {
-                return List.copyOf(found.values());
+                missing.forEach(sighting -> found.add(Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND)));
+ return found.list();
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE_FOR_MEMORY);
         }

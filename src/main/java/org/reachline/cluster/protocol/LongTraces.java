@@ -61,7 +61,7 @@ public final class LongTraces {
                 .toList();
         List<Verdict> verdicts = whole.verdicts().stream()
                 .map(verdict -> verdict.trace() != null && size(verdict.trace().moves()) > largest / 2
-                        ? new Verdict(verdict.holds(), verdict.value(), Verdict.Trace.leftOut(Witness.Path.TOO_LONG))
+                        ? verdict.withoutMoves()
                         : verdict)
                 .toList();
         Outcome shorter = new Outcome(

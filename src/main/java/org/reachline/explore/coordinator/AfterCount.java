@@ -152,7 +152,8 @@ final class AfterCount implements AutoCloseable {
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
             case FORWARD_PATHS, BOTH_PATHS ->
                 failure.reason() == null
-                        ? !failure.defect() && owners.fitInto(session.environment().memory().limitBytes())
+                        ? !failure.defect()
+                                && owners.fitInto(session.environment().memory().limitBytes())
                         : failure.reason() != NoVerdictException.Reason.CANCELLED;
         };
         if (ends) {

@@ -1,15 +1,15 @@
 package org.reachline.explore.coordinator;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.reachline.task.FoundPaths;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Sighting;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
@@ -24,12 +24,11 @@ import org.reachline.witness.Tracer;
 final class Paths implements AutoCloseable {
     private final Task task;
     private final MemoryPool memory;
-    private final Map<Goal, Witness> settled = new LinkedHashMap<>();
+    private final FoundPaths settled = new FoundPaths();
 
     /** The goals that have been given to a tracer. */
     private final Set<Goal> tried = new HashSet<>();
 
-    private final FiringBudget firings = new FiringBudget();
     private @Nullable PathSearch tracer;
     private boolean searchEnded;
     private @Nullable Function<List<Goal>, PathSearch> lastResort;
@@ -51,7 +50,7 @@ final class Paths implements AutoCloseable {
     /** Lets the goals for which memory was lacking be tried again, unless a tracer is at work. Returns whether it has. */
     boolean retry() {
         if (tracer == null) {
-            tried.retainAll(settled.keySet());
+            tried.removeIf(goal -> !settled.has(goal));
         }
         return tracer == null;
     }
@@ -61,16 +60,16 @@ final class Paths implements AutoCloseable {
         keepFound();
         return sightings.stream()
                 .map(Sighting::goal)
-                .filter(goal -> !settled.containsKey(goal))
+                .filter(goal -> !settled.has(goal))
                 .toList();
     }
 
     /** Takes a path that was found otherwise, so that no tracer seeks it further. */
     void add(Witness witness) {
         if (witness.path() == Witness.Path.WHOLE) {
-            settle(witness);
+            settled.add(witness);
             tried.add(witness.goal());
-            if (settled.keySet().containsAll(tried)) {
+            if (tried.stream().allMatch(settled::has)) {
                 close();
             }
         }
@@ -105,12 +104,11 @@ final class Paths implements AutoCloseable {
     /** Returns a witness for each sighting, with the paths that are found by now, in the order of their finding. */
     List<Witness> witnesses(List<Sighting> sightings) {
         keepFound();
-        Map<Goal, Witness> byGoal = new LinkedHashMap<>(settled);
-        byGoal.keySet()
-                .retainAll(new HashSet<>(sightings.stream().map(Sighting::goal).toList()));
-        sightings.forEach(sighting ->
-                byGoal.putIfAbsent(sighting.goal(), Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND)));
-        return List.copyOf(byGoal.values());
+        Set<Goal> sighted = sightings.stream().map(Sighting::goal).collect(Collectors.toSet());
+        return Stream.concat(
+                        settled.list().stream().filter(witness -> sighted.contains(witness.goal())),
+                        open(sightings).stream().distinct().map(settled::of))
+                .toList();
     }
 
     /** Ends the tracer at work, and keeps its paths. */
@@ -133,10 +131,7 @@ final class Paths implements AutoCloseable {
                 return false;
             }
             untried.forEach(sighting -> tried.add(sighting.goal()));
-            int usedMoves = settled.values().stream()
-                    .mapToInt(witness -> witness.moves().size())
-                    .sum();
-            tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES - usedMoves);
+            tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES);
         }
         if (!tracer.advance()) {
             close();
@@ -148,11 +143,8 @@ final class Paths implements AutoCloseable {
         if (tracer != null) {
             tracer.witnesses().stream()
                     .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)
-                    .forEach(this::settle);
+                    .forEach(settled::add);
         }
     }
 
-    private void settle(Witness witness) {
-        settled.computeIfAbsent(witness.goal(), _ -> firings.admit(witness));
-    }
 }

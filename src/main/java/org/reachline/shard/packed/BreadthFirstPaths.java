@@ -1,5 +1,6 @@
 package org.reachline.shard.packed;
 
+import org.reachline.task.FoundPaths;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,9 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.graph.Expander;
@@ -25,7 +24,6 @@ import org.reachline.shard.Portions;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.packed.table.Shape;
 import org.reachline.shard.packed.table.VisitedSet;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -58,7 +56,8 @@ final class BreadthFirstPaths implements PathSearch {
     private final long[] chunk;
     private final long[] chunkPositions = new long[CHUNK_STATES];
     private final Repeats repeats;
-    private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
+    private final List<Goal> goals;
+    private final FoundPaths found = new FoundPaths();
     private final Set<Goal> wanted;
 
     // For each chunk, the positions in the queue of its first state and of its first new successor.
@@ -69,7 +68,6 @@ final class BreadthFirstPaths implements PathSearch {
     private final Deque<Met> met = new ArrayDeque<>();
 
     private final List<Move> backwards = new ArrayList<>();
-    private final FiringBudget firings = new FiringBudget();
     private @Nullable VisitedSet visited;
 
     /** The states from here to the queue's end are yet to be put into a new visited set. */
@@ -97,7 +95,7 @@ final class BreadthFirstPaths implements PathSearch {
         chunk = new long[CHUNK_STATES * shape.words()];
         repeats = new Repeats(queue, shape, pool);
         wanted = new HashSet<>(goals);
-        goals.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.NOT_FOUND)));
+        this.goals = goals;
     }
 
     @Override
@@ -164,7 +162,7 @@ final class BreadthFirstPaths implements PathSearch {
             levelEnd = queue.size();
             checkState(expanded < levelEnd, "no path leads to a goal that was met");
             if (++depth > Witness.MAX_MOVES) {
-                wanted.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.TOO_LONG)));
+                wanted.forEach(goal -> found.add(Witness.untraced(goal, Witness.Path.TOO_LONG)));
                 wanted.clear();
                 return;
             }
@@ -208,12 +206,10 @@ final class BreadthFirstPaths implements PathSearch {
     private void stepBack(Met end) {
         queue.read(end.position(), 1, chunk);
         State state = graph.unpack(chunk, 0);
-        int found = LongArrays.binarySearch(successorStarts.elements(), 0, successorStarts.size(), end.position());
-        int index = found >= 0 ? found : ~found - 1;
+        int nearest = LongArrays.binarySearch(successorStarts.elements(), 0, successorStarts.size(), end.position());
+        int index = nearest >= 0 ? nearest : ~nearest - 1;
         if (index < 0) {
-            witnesses.put(
-                    end.goal(),
-                    firings.admit(new Witness(end.goal(), state.configuration(), List.copyOf(backwards.reversed()))));
+            found.add(new Witness(end.goal(), state.configuration(), List.copyOf(backwards.reversed())));
             backwards.clear();
             return;
         }
@@ -241,7 +237,7 @@ final class BreadthFirstPaths implements PathSearch {
 
     @Override
     public List<Witness> witnesses() {
-        return List.copyOf(witnesses.values());
+        return goals.stream().map(found::of).toList();
     }
 
     @Override

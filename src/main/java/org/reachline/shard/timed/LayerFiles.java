@@ -1,7 +1,5 @@
 package org.reachline.shard.timed;
 
-import org.reachline.symbolic.Layouts;
-import org.reachline.symbolic.LabelledSets;
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +12,8 @@ import org.reachline.clocks.SetWriter;
 import org.reachline.shard.SpillFiles;
 import org.reachline.store.NumberReader;
 import org.reachline.store.NumberWriter;
+import org.reachline.symbolic.LabelledSets;
+import org.reachline.symbolic.Layouts;
 
 /** A log of markings, each with a set, in files that any tables can read. Closing it deletes them. One thread uses it. */
 final class LayerFiles implements AutoCloseable {
@@ -43,7 +43,8 @@ final class LayerFiles implements AutoCloseable {
         while (out.length() < fileBytes && entries.hasNext()) {
             Entry entry = entries.next();
             Arrays.stream(entry.marking()).forEach(out::writeWord);
-            writer.writeLabelled(entry.set(), out, layout -> Layouts.write(sets.layouts().get(layout), out));
+            writer.writeLabelled(
+                    entry.set(), out, layout -> Layouts.write(sets.layouts().get(layout), out));
         }
         if (out.length() > 0) {
             files.write(size++, Zstd.compress(out.toBytes(), 1));

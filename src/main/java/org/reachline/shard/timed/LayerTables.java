@@ -2,13 +2,13 @@ package org.reachline.shard.timed;
 
 import static org.reachline.clocks.Sets.EMPTY;
 
+import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import com.google.common.collect.AbstractIterator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.shard.Rereading;
@@ -59,21 +59,27 @@ final class LayerTables {
 
     /** Notes the markings of a file, for {@link #recall}. */
     void seek(int file) {
-        find(file, marking -> {
-            store(sought, sought.find(marking, 0), marking, 1);
-            return false;
-        }, _ -> false);
+        find(
+                file,
+                marking -> {
+                    store(sought, sought.find(marking, 0), marking, 1);
+                    return false;
+                },
+                _ -> false);
     }
 
     /** Takes the states of an expanded file as visited: all, or only those with the sought markings. */
     void recall(int file, boolean all, Rereading rereading) {
-        find(file, marking -> {
-            rereading.read(1);
-            return all || sought.value(sought.find(marking, 0)) != 0;
-        }, entry -> {
-            visit(entry);
-            return false;
-        });
+        find(
+                file,
+                marking -> {
+                    rereading.read(1);
+                    return all || sought.value(sought.find(marking, 0)) != 0;
+                },
+                entry -> {
+                    visit(entry);
+                    return false;
+                });
     }
 
     void endSeeking() {
@@ -110,8 +116,12 @@ final class LayerTables {
             @Override
             protected @Nullable Entry computeNext() {
                 while (hasUnwritten()) {
-                    int[] marking = Arrays.copyOfRange(offered.cells, unwrittenSlot, unwrittenSlot + graph.codec().words());
-                    int fresh = freshOf(graph.sets().addNew(visited.value(visited.find(marking, 0)), offered.value(unwrittenSlot)));
+                    int[] marking = Arrays.copyOfRange(
+                            offered.cells,
+                            unwrittenSlot,
+                            unwrittenSlot + graph.codec().words());
+                    int fresh = freshOf(
+                            graph.sets().addNew(visited.value(visited.find(marking, 0)), offered.value(unwrittenSlot)));
                     unwrittenSlot = offered.after(unwrittenSlot);
                     if (fresh != EMPTY) {
                         return new Entry(marking, fresh);

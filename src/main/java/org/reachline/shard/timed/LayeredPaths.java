@@ -1,5 +1,6 @@
 package org.reachline.shard.timed;
 
+import org.reachline.task.FoundPaths;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -7,9 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.interpreter.Interpreter;
@@ -20,7 +19,6 @@ import org.reachline.shard.Portions;
 import org.reachline.shard.Rereading;
 import org.reachline.shard.SpillFiles;
 import org.reachline.symbolic.marking.MarkingCodec;
-import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.NoVerdictException;
@@ -48,8 +46,8 @@ final class LayeredPaths implements PathSearch {
     private final MemoryAccount memory;
     private final Interpreter interpreter;
     private final LayerFiles log;
-    private final Map<Goal, Witness> witnesses = new LinkedHashMap<>();
-    private final FiringBudget firings = new FiringBudget();
+    private final List<Goal> goals;
+    private final FoundPaths found = new FoundPaths();
     private final Rereading rereading = new Rereading();
     private final Set<Goal> wanted;
     private final Deque<Walk> walks = new ArrayDeque<>();
@@ -100,7 +98,7 @@ final class LayeredPaths implements PathSearch {
         this.codec = codec;
         this.memory = memory;
         wanted = new HashSet<>(goals);
-        goals.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.NOT_FOUND)));
+        this.goals = goals;
         interpreter = new Interpreter(codec.nets().task().model());
         long fileBytes = Math.min(portions.batchBytes() / FILES_PER_BATCH, memory.roomBytes() / FILES_PER_MEMORY);
         log = new LayerFiles(files, codec.words(), Math.max(1, fileBytes));
@@ -150,7 +148,8 @@ final class LayeredPaths implements PathSearch {
             }
             case RECALLING -> {
                 if (nextFile < turnStart) {
-                    // Most steps that lead back end in the latest files. Without those, the search would spread backwards.
+                    // Most steps that lead back end in the latest files. Without those, the search would spread
+                    // backwards.
                     held.recall(nextFile, turnStart - nextFile < mostFilesOfTurn, rereading);
                     nextFile++;
                 } else {
@@ -202,7 +201,7 @@ final class LayeredPaths implements PathSearch {
             checkState(turnStart < log.size(), "no path leads to a goal that was met");
             layerStarts.add(log.size());
             if (layerStarts.size() - 2 > Witness.MAX_MOVES) {
-                wanted.forEach(goal -> witnesses.put(goal, Witness.untraced(goal, Witness.Path.TOO_LONG)));
+                wanted.forEach(goal -> found.add(Witness.untraced(goal, Witness.Path.TOO_LONG)));
                 wanted.clear();
             }
         }
@@ -210,10 +209,8 @@ final class LayeredPaths implements PathSearch {
 
     private void stepBack(Walk walk, LayerTables held) {
         if (walk.layer == 0) {
-            witnesses.put(
-                    walk.goal,
-                    firings.admit(new Witness(
-                            walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed()))));
+            found.add(new Witness(
+                            walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed())));
             walks.removeFirst();
             return;
         }
@@ -235,7 +232,7 @@ final class LayeredPaths implements PathSearch {
 
     @Override
     public List<Witness> witnesses() {
-        return List.copyOf(witnesses.values());
+        return goals.stream().map(found::of).toList();
     }
 
     @Override

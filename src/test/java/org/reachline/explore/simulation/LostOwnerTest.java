@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.testing.PlainExplorer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
+import org.reachline.testing.PlainExplorer;
 
 /** An owner stops answering while the owners search backwards for a path. */
 class LostOwnerTest {

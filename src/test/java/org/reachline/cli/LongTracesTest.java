@@ -1,0 +1,59 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.check.Result;
+
+/** Which traces a result keeps when they do not all fit, with and without an earlier revision in the store. */
+final class LongTracesTest {
+    private static final String ORDER = """
+            module Order(n) { place todo = n, made
+              transition make : todo[1, inf] -> made
+              transition again : n * made[1, inf] -> n * todo }
+            """;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aLongTraceOfAPropertyLeavesRoomForALaterShortOne() throws IOException {
+        assertThat(traceLengths("""
+                configuration A { instance o : Order(249990) }
+                property long : AG o.todo
+                property short : AG o.made < 20
+                """)).containsExactly(20);
+    }
+
+    @Test
+    void invariantsAndPropertiesShareOneLimit() throws IOException {
+        assertThat(traceLengths("""
+                configuration A { instance o : Order(126000)  invariant some : o.todo }
+                property few : AG o.made < 125000
+                """)).containsExactly(125_000);
+    }
+
+    @Test
+    @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
+    void aFindingHasItsTraceHoweverLong() throws IOException {
+        assertThat(traceLengths("configuration A { instance o : Order(250001)  invariant some : o.todo }"))
+                .containsExactly(250_001);
+    }
+
+    private List<Integer> traceLengths(String declarations) throws IOException {
+        Path model = Files.writeString(folder.resolve("model.tnces"), ORDER + declarations);
+        Run run = Run.of(
+                "check", model, "--json", "--keep-graph", "--data", folder.resolve("data"), "--threads=1", "--memory=512m");
+        return ((Result.Complete) run.expect(1).results().getFirst())
+                .counterexamples().stream()
+                .filter(found -> found.traceLeftOut() == null)
+                .map(found -> found.trace().size())
+                .toList();
+    }
+}

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.model.Property;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.Sources;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
 import org.reachline.report.Endings;
 import org.reachline.report.Json;
 import org.reachline.report.Markings;
@@ -91,7 +91,8 @@ final class ReplayCommand implements Callable<Integer> {
                             && !claim.trace().contains(null),
                     "it needs a kind, a configuration and a list of entries named trace");
             boolean answersQuery = claim.concernsOwnProperty() && Property.QUERY.equals(claim.property());
-            return new TraceFile(claim, answersQuery ? Json.read(json, Asked.class).formula() : null);
+            return new TraceFile(
+                    claim, answersQuery ? Json.read(json, Asked.class).formula() : null);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(traceFile + " is not a trace file: " + e.getMessage(), e);
         }

@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.task.FoundPaths;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.task.FoundPaths;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 

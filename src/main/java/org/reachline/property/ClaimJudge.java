@@ -1,14 +1,14 @@
 package org.reachline.property;
 
-import java.util.ArrayList;
-import org.reachline.task.ShortestTraces;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
+import org.reachline.task.ShortestTraces;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
 

@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.task.ShortestTraces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -14,6 +13,7 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.task.Goal;
+import org.reachline.task.ShortestTraces;
 import org.reachline.task.Task;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
@@ -159,8 +159,7 @@ public final class GoalSearch {
                         ? 0
                         : sets.members(algebra.somePath(ReachableSets.ALL, set), entries)
                                 .nextSetBit(0));
-        TraceBuilder builder =
-                new TraceBuilder(new Interpreter(model), sets, start, new ShortestTraces<>());
+        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, start, new ShortestTraces<>());
         Verdict.Trace trace = builder.build(() -> builder.goTo(ReachableSets.ALL, set));
         return new Witness(goal, start.configuration(), trace.moves(), trace.path());
     }

@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.task.ShortestTraces;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -23,6 +22,7 @@ import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.task.ShortestTraces;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 

@@ -1,18 +1,17 @@
 package org.reachline.witness;
 
-import java.util.Set;
-import java.util.EnumSet;
-import org.reachline.task.FoundPaths;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.clocks.Sets.EMPTY;
 import static org.reachline.witness.ReachedMarkings.NONE;
 
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.concurrent.Interruption;
 import org.reachline.semantics.Nets;
@@ -20,6 +19,7 @@ import org.reachline.shard.Sighting;
 import org.reachline.symbolic.MarkingExpansion;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.FoundPaths;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
@@ -151,9 +151,7 @@ final class WitnessSearch implements AutoCloseable {
     private void beginWalk(Reached end) {
         if (log.visit(end.visit()).depth() > found.mostMoves(end.goal().kind())) {
             leaveOutTrace(end.goal());
-        } else if (walked != null
-                && latest != null
-                && walked.sharesPathWith(end)) {
+        } else if (walked != null && latest != null && walked.sharesPathWith(end)) {
             endWalk(new Witness(end.goal(), latest.entry(), latest.moves(), latest.path()));
         } else {
             walked = end;

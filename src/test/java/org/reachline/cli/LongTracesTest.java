@@ -49,11 +49,18 @@ final class LongTracesTest {
     private List<Integer> traceLengths(String declarations) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), ORDER + declarations);
         Run run = Run.of(
-                "check", model, "--json", "--keep-graph", "--data", folder.resolve("data"), "--threads=1", "--memory=512m");
+                "check",
+                model,
+                "--json",
+                "--keep-graph",
+                "--data",
+                folder.resolve("data"),
+                "--threads=1",
+                "--memory=512m");
         return ((Result.Complete) run.expect(1).results().getFirst())
                 .counterexamples().stream()
-                .filter(found -> found.traceLeftOut() == null)
-                .map(found -> found.trace().size())
-                .toList();
+                        .filter(found -> found.traceLeftOut() == null)
+                        .map(found -> found.trace().size())
+                        .toList();
     }
 }

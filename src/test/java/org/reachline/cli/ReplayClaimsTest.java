@@ -1,7 +1,5 @@
 package org.reachline.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code replay} makes of claims about all paths: it confirms only those that it has checked. */
 final class ReplayClaimsTest {
@@ -91,7 +91,9 @@ final class ReplayClaimsTest {
         String model = "module Idle { place p = 1 }  configuration A { instance i : Idle  invariant gone : not i.p }";
         String trace = "{%s, \"configuration\": \"A\", \"formula\": \"1 > 2\", \"trace\": []}".formatted(claim);
 
-        assertThat(replay(model, trace).expect(0).out()).contains("The trace holds").doesNotContain("formula");
+        assertThat(replay(model, trace).expect(0).out())
+                .contains("The trace holds")
+                .doesNotContain("formula");
     }
 
     @Test

@@ -1,11 +1,10 @@
 package org.reachline.check.job;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class OwnProperties {
     private final TraceRoom room;
 
     /** The traces that were found. */
-    private final Map<Property, Trace> traces = new IdentityHashMap<>();
+    private final IdentityHashMap<Property, Trace> traces = new IdentityHashMap<>();
 
     /** Takes a verdict for each property, in the model's terms, and asks for room for their traces. */
     OwnProperties(ParsedModel parsed, List<Verdict> verdicts, TraceRoom room) {
@@ -49,7 +48,8 @@ final class OwnProperties {
         jams = new Jams(interpreter);
         Streams.forEachPair(properties.stream(), verdicts.stream(), (property, verdict) -> {
             if (verdict.trace() != null && verdict.trace().path() == Witness.Path.WHOLE) {
-                Trace named = Trace.EMPTY.followedBy(model.initial(), verdict.trace().moves(), model);
+                Trace named =
+                        Trace.EMPTY.followedBy(model.initial(), verdict.trace().moves(), model);
                 traces.put(property, named);
                 room.ask(named);
             }

@@ -32,14 +32,16 @@ final class LateTracing {
         while (true) {
             try (Tracer tracer = new Tracer(task, missing, memory, Witness.MAX_MOVES)) {
                 advanceInTime(tracer);
-                tracer.witnesses().stream().filter(witness -> witness.path() != Witness.Path.NOT_FOUND).forEach(found::add);
+                tracer.witnesses().stream()
+                        .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)
+                        .forEach(found::add);
             }
             missing = missing.stream()
                     .filter(sighting -> !found.has(sighting.goal()))
                     .toList();
             if (missing.isEmpty() || !hasTime()) {
                 missing.forEach(sighting -> found.add(Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND)));
- return found.list();
+                return found.list();
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE_FOR_MEMORY);
         }

@@ -1,15 +1,15 @@
 package org.reachline.explore.coordinator;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import org.reachline.task.FoundPaths;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.shard.PathSearch;
 import org.reachline.shard.Sighting;
+import org.reachline.task.FoundPaths;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
@@ -146,5 +146,4 @@ final class Paths implements AutoCloseable {
                     .forEach(settled::add);
         }
     }
-
 }

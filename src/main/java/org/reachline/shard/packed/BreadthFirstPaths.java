@@ -1,6 +1,5 @@
 package org.reachline.shard.packed;
 
-import org.reachline.task.FoundPaths;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,6 +23,7 @@ import org.reachline.shard.Portions;
 import org.reachline.shard.SpillFiles;
 import org.reachline.shard.packed.table.Shape;
 import org.reachline.shard.packed.table.VisitedSet;
+import org.reachline.task.FoundPaths;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;

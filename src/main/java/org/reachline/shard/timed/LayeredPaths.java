@@ -1,6 +1,5 @@
 package org.reachline.shard.timed;
 
-import org.reachline.task.FoundPaths;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,6 +18,7 @@ import org.reachline.shard.Portions;
 import org.reachline.shard.Rereading;
 import org.reachline.shard.SpillFiles;
 import org.reachline.symbolic.marking.MarkingCodec;
+import org.reachline.task.FoundPaths;
 import org.reachline.task.Goal;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.NoVerdictException;
@@ -209,8 +209,7 @@ final class LayeredPaths implements PathSearch {
 
     private void stepBack(Walk walk, LayerTables held) {
         if (walk.layer == 0) {
-            found.add(new Witness(
-                            walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed())));
+            found.add(new Witness(walk.goal, walk.state.configuration(), List.copyOf(walk.backwards.reversed())));
             walks.removeFirst();
             return;
         }

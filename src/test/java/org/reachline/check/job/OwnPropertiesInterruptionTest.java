@@ -21,7 +21,8 @@ final class OwnPropertiesInterruptionTest {
         ParsedModel parsed = ModelReader.parse(Models.sources(ExtremeModels.stoppedStations(3)));
         Verdict failing =
                 new Verdict(false, null, new Verdict.Trace(List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
-        Supplier<List<PropertyResult>> worded = () -> new OwnProperties(parsed, Collections.nCopies(3, failing), new TraceRoom()).results();
+        Supplier<List<PropertyResult>> worded =
+                () -> new OwnProperties(parsed, Collections.nCopies(3, failing), new TraceRoom()).results();
 
         assertThat(worded.get())
                 .allSatisfy(result -> assertThat(result.message()).contains("Likely cause"));

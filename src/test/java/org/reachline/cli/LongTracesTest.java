@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -37,6 +39,26 @@ final class LongTracesTest {
                 configuration A { instance o : Order(126000)  invariant some : o.todo }
                 property few : AG o.made < 125000
                 """)).containsExactly(125_000);
+    }
+
+    @Test
+    void theLongTracesOfEarlierTasksLeaveRoomForAShorterOne() throws IOException {
+        assertThat(traceLengths("""
+                configuration A { instance o : Order(200000)  invariant some : o.todo }
+                configuration B { instance o : Order(150000)  invariant some : o.todo }
+                configuration C { instance o : Order(100000)  invariant some : o.todo }
+                initial A
+                switch toB : A -> B  switch toC : B -> C
+                """)).containsExactly(100_002);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {
+        "configuration A { instance o : Order(130000)  invariant late : o.todo %s }|invariant early : o.made < 125000",
+        "configuration A { instance o : Order(130000) }  property late : AG o.todo  %s|property early : AG o.made < 125000"})
+    void aTraceThatGaveWayIsBackOnceItsRivalIsGone(String model, String rival) throws IOException {
+        assertThat(traceLengths(model.formatted(rival))).containsExactly(125_000);
+        assertThat(traceLengths(model.formatted(""))).containsExactly(130_000);
     }
 
     @Test

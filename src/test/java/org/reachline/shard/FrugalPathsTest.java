@@ -26,17 +26,6 @@ import org.reachline.testing.RandomModels;
 class FrugalPathsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 200);
 
-    /** Two counters go back a step at a time, and one all the way at once. Only a far corner leads to the fault. */
-    private static final String TRADING_COUNTERS = """
-            module Plant {
-              place a = %1$d, b = %1$d, c = %1$d, x, y, z, ok = 1, fault
-              transition upX : a -> x when ok  transition downX : x -> a when ok
-              transition upY : b -> y when ok  transition downY : y -> b when ok
-              transition upZ : c -> z when ok  transition empty : %1$d * z -> %1$d * c when ok
-              transition fail : ok%2$s + %3$d * x + %3$d * y + %3$d * z -> fault }
-            configuration Line { instance plant : Plant  invariant safe : not plant.fault }
-            """;
-
     @Test
     void clockSetsGiveAShortestPathToEveryGoal() {
         for (long seed = 0; seed < SEEDS; seed++) {
@@ -60,7 +49,7 @@ class FrugalPathsTest {
     @CsvSource({"true, 1000", "true, 1500", "true, 2500", "false, 200", "false, 300", "false, 500"})
     void statesThatExceedTheMemoryManyTimesCostNoPath(boolean timed, int kibibytes) {
         int tokens = timed ? 50 : 80;
-        Task task = Task.of(Models.parse(TRADING_COUNTERS.formatted(tokens, timed ? "[0, 5]" : "", tokens - 2)));
+        Task task = Task.of(Models.parse(tradingCounters(tokens, timed ? "[0, 5]" : "")));
         StateSpace space = timed ? new ClockSetSpace(task, Portions.DEFAULT) : new PackedSpace(task);
         byte[] encoding = timed ? new byte[MarkingCodec.WIDEST] : fittingEncoding(space, space.chooseEncoding());
         MemoryPool memory = new MemoryPool(1024L * kibibytes);
@@ -118,6 +107,20 @@ class FrugalPathsTest {
         }
         assertThat(recovered).isGreaterThan(SEEDS / 50);
     }
+
+    /** Two counters go back a step at a time, and one all the way at once. Only a far corner leads to the fault. */
+    private static String tradingCounters(int tokens, String window) {
+ return """
+            module Plant {
+              place a = %1$d, b = %1$d, c = %1$d, x, y, z, ok = 1, fault
+              transition upX : a -> x when ok  transition downX : x -> a when ok
+              transition upY : b -> y when ok  transition downY : y -> b when ok
+              transition upZ : c -> z when ok  transition empty : %1$d * z -> %1$d * c when ok
+              transition fail : ok%2$s + %3$d * x + %3$d * y + %3$d * z -> fault }
+            configuration Line { instance plant : Plant  invariant safe : not plant.fault }
+            """.formatted(tokens, window, tokens - 2);
+}
+
 
     private static Portions portions(long seed) {
         return new Portions(1 << 10, 16 << seed % 9);

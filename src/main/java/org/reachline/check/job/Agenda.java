@@ -187,7 +187,7 @@ final class Agenda {
     }
 
     void answered(ModelPart part, Answer answer) {
-        add(part.lift(answer, traces));
+        add(part.lift(answer, traces::admitFromAnswer));
     }
 
     void failed(ModelPart part, String error, List<Witness> found) {
@@ -197,7 +197,7 @@ final class Agenda {
 
     /** Takes what was found in a part that has no answer. */
     void found(ModelPart part, List<Witness> found) {
-        add(part.lift(found, traces));
+        add(part.lift(found, traces::admitFromAnswer));
     }
 
     /**
@@ -266,6 +266,12 @@ final class Agenda {
         }
         if (answer.hasUnknownEntry()) {
             withUnknownEntry.add(answer);
+        }
+        Set<Witness> tooLong = traces.hold(answer);
+        if (!tooLong.isEmpty()) {
+            answers.replaceAll((_, held) -> held.withoutTraces(tooLong));
+            withUnmetExits.replaceAll(held -> held.withoutTraces(tooLong));
+            withUnknownEntry.replaceAll(held -> held.withoutTraces(tooLong));
         }
     }
 

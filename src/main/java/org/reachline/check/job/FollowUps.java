@@ -80,7 +80,7 @@ final class FollowUps {
         }
         ModelPart part = question.part();
         if (failure == null) {
-            question.answered().accept(part.lift(answer, new TraceBudget(Witness.MAX_MOVES)));
+            question.answered().accept(part.lift(answer, new TraceBudget(Witness.MAX_MOVES)::admit));
             work = work.plus(answer.outcome().work());
         } else {
             question.unanswered().accept(part.canonical().restoreNames(Failures.describe(failure)));

@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -114,8 +115,8 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 .toList();
     }
 
-    /** Turns an answer to the canonical task into the model's terms. */
-    PartAnswer lift(Answer answer, TraceBudget traces) {
+    /** Turns an answer to the canonical task into the model's terms. {@code traces} may leave some out. */
+    PartAnswer lift(Answer answer, UnaryOperator<Witness> traces) {
         Outcome outcome = canonical.restore(answer.outcome());
         Map<Integer, Share> shares = new HashMap<>();
         Map<Integer, Reuse> reuse = new HashMap<>();
@@ -132,7 +133,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
     }
 
     /** Turns what was found in the canonical task, which has no answer, into the model's terms. */
-    PartAnswer lift(List<Witness> found, TraceBudget traces) {
+    PartAnswer lift(List<Witness> found, UnaryOperator<Witness> traces) {
         return new PartAnswer(
                 this, Map.of(), Map.of(), lift(found.stream().map(canonical::restore), traces), List.of(), false);
     }
@@ -167,8 +168,8 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 .toList();
     }
 
-    private List<Witness> lift(Stream<Witness> witnesses, TraceBudget traces) {
-        return witnesses.map(traces::admit).map(this::lift).toList();
+    private List<Witness> lift(Stream<Witness> witnesses, UnaryOperator<Witness> traces) {
+        return witnesses.map(traces).map(this::lift).toList();
     }
 
     private Goal lift(Goal goal) {

@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,6 +39,14 @@ record PartAnswer(
                         : witness)
                 .toList();
         return new PartAnswer(part, shares, reuse, proved, verdicts, knowsTimeLocks);
+    }
+
+    /** Returns the same answer without the traces of some witnesses. */
+    PartAnswer withoutTraces(Set<Witness> tooLong) {
+        List<Witness> rest = witnesses.stream()
+                .map(witness -> tooLong.contains(witness) ? witness.withoutMoves() : witness)
+                .toList();
+        return new PartAnswer(part, shares, reuse, rest, verdicts, knowsTimeLocks);
     }
 
     /** Returns the witnesses of deadlocks and violations. */

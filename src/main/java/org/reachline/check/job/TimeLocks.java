@@ -61,7 +61,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
             } else if (!open.isEmpty()) {
                 TimeLockSample sample = sample(answer);
                 for (Witness witness :
-                        answer.part().lift(sample.witnesses(), traces).witnesses()) {
+                        answer.part().lift(sample.witnesses(), traces::admit).witnesses()) {
                     if (open.remove(witness.goal().configuration())) {
                         witnesses.add(witness);
                     }

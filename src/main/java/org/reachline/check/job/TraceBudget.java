@@ -1,16 +1,26 @@
 package org.reachline.check.job;
 
+import org.reachline.task.ShortestTraces;
+import org.reachline.task.Goal;
+import com.google.common.collect.Sets;
+import java.util.stream.Stream;
+import java.util.Set;
 import org.reachline.task.FiringBudget;
 import org.reachline.task.Witness;
 
 /** Limits the moves that one job holds in its witnesses, however many tasks it has. Not thread-safe. */
 final class TraceBudget {
     private final FiringBudget firings = new FiringBudget();
+    private final ShortestTraces<Witness> findings;
+    private final int mostMoves;
     private long movesLeft;
 
     /** No trace of more than {@code mostMoves} is admitted. */
     TraceBudget(int mostMoves) {
+        this.mostMoves = mostMoves;
         movesLeft = 2L * mostMoves;
+        // Twice the limit, since a finding may come from two tasks.
+        findings = new ShortestTraces<>(2L * mostMoves, 2L * Witness.MAX_FIRINGS);
     }
 
     /** Leaves a trace out if it needs more than half of what is left, so that short ones find room to the end. */
@@ -20,5 +30,21 @@ final class TraceBudget {
         }
         movesLeft -= witness.moves().size();
         return witness;
+    }
+
+    /** Does the same for an exit. Another trace passes unless it is too long by itself, and must then be {@link #hold held}. */
+    Witness admitFromAnswer(Witness witness) {
+        if (witness.goal().kind() == Goal.Kind.EXIT) {
+            return admit(witness);
+        }
+        return witness.moves().size() > mostMoves ? witness.withoutMoves() : witness;
+    }
+
+    /** Takes in an answer's findings. Returns the very witnesses, of this answer or earlier ones, that must give way to shorter ones. */
+    Set<Witness> hold(PartAnswer answer) {
+        Set<Witness> longest = Sets.newIdentityHashSet();
+        Stream.concat(answer.findings(), answer.timeLocks())
+                .forEach(witness -> longest.addAll(findings.add(witness, witness.moves())));
+        return longest;
     }
 }

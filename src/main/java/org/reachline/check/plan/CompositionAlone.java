@@ -16,16 +16,10 @@ final class CompositionAlone implements Budget {
     private final PlannedRun run;
     private final LongSupplier lapNanos;
     private final long maxStates;
-    private final Duration allowance;
     private Duration worked = Duration.ZERO;
 
     /** {@code lapNanos} gives the time worked since it was last asked. */
     CompositionAlone(PlannedRun run, LongSupplier lapNanos, long maxStates) {
-        this(run, lapNanos, maxStates, ALLOWANCE);
-    }
-
-    CompositionAlone(PlannedRun run, LongSupplier lapNanos, long maxStates, Duration allowance) {
-        this.allowance = allowance;
         this.run = run;
         this.lapNanos = lapNanos;
         this.maxStates = maxStates;
@@ -36,7 +30,7 @@ final class CompositionAlone implements Budget {
         run.throwIfCancelled();
         worked = worked.plusNanos(lapNanos.getAsLong());
         run.showComposition(worked.toMillis(), true);
-        if (worked.minus(allowance).toNanos() > NANOS_PER_STATE * Math.min(statesKnown, maxStates)) {
+        if (worked.minus(ALLOWANCE).toNanos() > NANOS_PER_STATE * Math.min(statesKnown, maxStates)) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "composition gave up: it has taken " + worked.toSeconds()

@@ -95,7 +95,7 @@ final class GraphQuery {
         for (int index = 0; index < kept.claims().size(); index++) {
             Verdict verdict = kept.outcome().verdicts().get(index);
             if (!verdict.equals(Verdict.UNDECIDED)
-                    && (verdict.trace() == null || verdict.trace().path() != Witness.Path.NOT_FOUND)) {
+                    && (verdict.trace() == null || verdict.trace().path() == Witness.Path.WHOLE)) {
                 known.put(ByteBuffer.wrap(kept.claims().get(index)), verdict);
             }
         }
@@ -166,10 +166,13 @@ final class GraphQuery {
         }
     }
 
-    /** Gives a goal the answer of an equal kept one. Returns false if that was met, and its path was not found. */
+    /**
+     * Gives a goal the answer of an equal kept one. Returns false if that was met, and its path was left out: this task may have
+     * more memory, or fewer traces to share the limit.
+     */
     private boolean carryOver(Goal keptGoal, Goal goal) {
         Optional<Witness> witness = Optional.ofNullable(keptWitnesses.get(keptGoal));
-        if (witness.filter(met -> met.path() == Witness.Path.NOT_FOUND).isPresent()) {
+        if (witness.filter(Witness::traceLeftOut).isPresent()) {
             return false;
         }
         witness.ifPresent(met -> witnesses.add(renumbering.witness(keptModel, met, goal)));

@@ -32,9 +32,6 @@ final class GraphReuse {
     private final MemoryPool memory;
     private final long leastComposedMillis;
 
-    /** An answer from a kept graph, which may lack paths. See {@link KeptGraph#mayFindMorePaths}. */
-    record Reading(Answer answer, boolean mayFindMorePaths) {}
-
     /** Paths are not sought for a task that was composed in less than {@code leastComposedMillis}. */
     GraphReuse(StoredResults results, MemoryPool memory, long leastComposedMillis) {
         this.leastComposedMillis = leastComposedMillis;
@@ -70,7 +67,7 @@ final class GraphReuse {
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task, or does not fit. An answer may lack traces. */
-    Optional<Reading> answer(Task task, PlannedRun run) {
+    Optional<Answer> answer(Task task, PlannedRun run) {
         Dynamics dynamics = Dynamics.of(task);
         try {
             Optional<KeptGraph> graph = results.graph(dynamics);
@@ -83,7 +80,7 @@ final class GraphReuse {
         }
     }
 
-    private Optional<Reading> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
+    private Optional<Answer> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
         Tracing tracing = new Tracing(kept, run);
         try {
             GraphQuery query;
@@ -97,7 +94,7 @@ final class GraphReuse {
             witnesses.addAll(tracing.trace(task, query.sightings()));
             Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
             Outcome outcome = new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks());
-            return Optional.of(new Reading(Answer.reusing(outcome), kept.mayFindMorePaths()));
+            return Optional.of(Answer.reusing(outcome));
         } catch (NoVerdictException unsettled) {
             run.throwIfCancelled();
             return Optional.empty();
@@ -113,10 +110,9 @@ final class GraphReuse {
 
         Tracing(KeptGraph kept, PlannedRun run) {
             this.run = run;
-            long millis = kept.composed() && kept.cpuMillis() < leastComposedMillis
+            mostMillis = kept.composed() && kept.cpuMillis() < leastComposedMillis
                     ? 0
                     : Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPUTING_PER_TRACING);
-            mostMillis = kept.mayFindMorePaths() ? millis : Long.MAX_VALUE;
         }
 
         List<Witness> trace(Task task, List<Sighting> sightings) {

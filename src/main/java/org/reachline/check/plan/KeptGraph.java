@@ -21,9 +21,4 @@ record KeptGraph(
         Outcome outcome,
         boolean composed,
         long cpuMillis,
-        List<MarkingDiagram> diagrams) {
-    /** Whether computing it again may give a path that a forward search does not. Not if its search lacked one before. */
-    boolean mayFindMorePaths() {
-        return composed || outcome.definitive();
-    }
-}
+        List<MarkingDiagram> diagrams) {}

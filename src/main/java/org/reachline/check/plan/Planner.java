@@ -48,8 +48,6 @@ public final class Planner implements AutoCloseable {
     /** Composition recurses once or more for each component. */
     private static final long STACK_BYTES = 256L << 20;
 
-    private static final Duration COMPOSING_FOR_PATHS = Duration.ofSeconds(10);
-
     /** A quicker task is done again in little more time than storing and reading its graph take. */
     private static final long LEAST_KEPT_MILLIS = 300;
 
@@ -244,16 +242,16 @@ public final class Planner implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
         Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
         Supplier<Answer> race = () -> race(task, profile, forecast.join(), knownStates, options, run);
-        GraphReuse.Reading known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
+        Answer known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
                 .orElse(null);
         if (known == null) {
             return race.get();
         }
-        if (known.answer().outcome().definitive()) {
-            return known.answer();
+        if (known.outcome().definitive()) {
+            return known;
         }
         try {
-            return known.mayFindMorePaths() ? race.get() : composeForPaths(task, run);
+            return race.get();
         } catch (RuntimeException | VirtualMachineError gaveUp) {
             // The counts and the verdicts stand without the paths.
             run.throwIfCancelled();
@@ -261,13 +259,8 @@ public final class Planner implements AutoCloseable {
             if (Failures.cause(gaveUp) instanceof InterruptedAttemptException) {
                 throw gaveUp;
             }
-            return known.answer();
+            return known;
         }
-    }
-
-    /** A search has failed to find some paths before, but composition may need far less memory. */
-    private Answer composeForPaths(Task task, PlannedRun run) {
-        return compose(task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, 0, COMPOSING_FOR_PATHS));
     }
 
     private Answer race(
@@ -287,8 +280,8 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private static Optional<GraphReuse.Reading> verified(Task task, Optional<GraphReuse.Reading> reading) {
-        reading.ifPresent(read -> PathCheck.verify(task, read.answer().outcome()));
+    private static Optional<Answer> verified(Task task, Optional<Answer> reading) {
+        reading.ifPresent(read -> PathCheck.verify(task, read.outcome()));
         return reading;
     }
 

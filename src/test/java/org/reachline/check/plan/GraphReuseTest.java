@@ -152,7 +152,7 @@ final class GraphReuseTest {
                 try (StoredResults results = new StoredResults(store)) {
                     new GraphReuse(results, memory, 0)
                             .answer(task, new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1)))
-                            .map(GraphReuse.Reading::answer)
+                            
                             .ifPresent(answer -> {
                                 queried.incrementAndGet();
                                 PlainVerdicts.assertRight(task, answer.outcome().verdicts());
@@ -194,26 +194,20 @@ final class GraphReuseTest {
         }
     }
 
-    @Test
-    void aSearchThatLackedPathsIsNotRepeatedInAnyMemory() {
+    @ParameterizedTest
+    @CsvSource({"TOO_LONG", "NOT_FOUND"})
+    void pathsThatTheKeptSearchLackedAreSoughtInEveryWay(Witness.Path why) {
         byte[] original = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
         Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
-        Answer untraced =
-                new Answer(withoutPaths(search.outcome().join(), Witness.Path.NOT_FOUND), Source.EXPLORED, List.of());
+        Answer untraced = new Answer(withoutPaths(search.outcome().join(), why), Source.EXPLORED, List.of());
         try (StoredResults results = new StoredResults(store)) {
             new GraphReuse(results, memory, 0).keep(original, untraced, 0, search.markings());
         }
 
-        Answer starved = plan(WITH_NEW_VIOLATION, new MemoryPool(0));
-        Answer answer = plan(WITH_NEW_VIOLATION, memory);
+        Answer answer = plan(WITH_NEW_VIOLATION, new MemoryPool(0));
 
-        assertThat(starved.outcome().shares()).isEqualTo(answer.outcome().shares());
-        assertThat(starved.outcome().witnesses())
-                .isNotEmpty()
-                .containsExactlyInAnyOrderElementsOf(
-                        withoutPaths(answer.outcome(), Witness.Path.NOT_FOUND).witnesses());
-        assertThat(List.of(starved, answer)).extracting(Answer::source).containsOnly(Source.STORED);
-        assertThat(answer.outcome().work().exploredStates()).isZero();
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        assertThat(answer.outcome().witnesses()).isNotEmpty().noneMatch(Witness::traceLeftOut);
         Outcomes.assertRight(
                 WITH_NEW_VIOLATION, CanonicalTask.of(WITH_NEW_VIOLATION).restore(answer.outcome()));
     }

@@ -1,0 +1,31 @@
+# stress-K9: findings without a trace
+
+**Found by** models: K9 was known, and the tester `stress` made its five cases real.
+
+| Case | Cause | Now |
+|---|---|---|
+| `disk`: an untimed task that fits only on disk or on several nodes | The last search, breadth first, held all visited states | Fixed |
+| `memory`: a timed task in too little memory | The same, for clock sets | Fixed |
+| `kept`: a kept graph gives no path | The task was computed again, and met the same limit. A graph whose own search had lacked a path was not computed again at all. | Fixed |
+| `timelock`: the interpreter cannot confirm the end | The path was dropped | Already fixed: `Witnesses.verify` takes the engine's word for such an end |
+| `steps`: over 250,000 steps | The limit of a result | Open |
+
+**Fix.** Both breadth-first searches forget their visited states when memory runs out, recall the latest third so that they do not spread backwards, and drop
+the waiting states that a pass over their log shows to be old. `BreadthFirstPaths` marks those (`Repeats`). `LayeredPaths` drops all its tables (`LayerTables`), since an
+operation on diagrams that ran out of memory leaves them unusable, and repeats its turn from the log. Paths stay shortest. `Rereading` bounds the passes, because their cost
+is quadratic and the verdict waits. `Planner` now always computes a task again if the kept graph gives no path.
+
+**Wrong guess.** The log named a set's layout by its number in the tables, which new tables do not know. The case then ended in an internal error, which its `run` counts as a pass
+of `memory`. Layouts are now written in full.
+
+**Tests.** `FrugalPathsTest.statesThatExceedTheMemoryManyTimesCostNoPath` and `forgettingAtAnyMomentLeavesThePathsRightAndShortest` (also run on 5,000 seeds).
+`GraphReuseTest.pathsThatTheKeptSearchLackedAreSoughtInEveryWay` replaces `aSearchThatLackedPathsIsNotRepeatedInAnyMemory`, which demanded the loss of the trace.
+
+**Cost.** Only where the guided and the backward search have failed: the verdict now waits for the trace, on one thread, for up to tens of times as long as that search took to fill
+the memory. The timed search writes a file for each layer.
+
+**`steps` was not fixed; only designs were weighed.** A higher limit only moves the case. A trace of any length would have to be streamed through the task's answer, the store,
+the catalog's record (12 MiB), the JSON result and `replay`, each of which holds it whole. Writing repeated steps once helps only periodic traces, and changes the documented format of
+`trace`. `LongTracesTest.aFindingHasItsTraceHoweverLong` shows it, and is expected to fail.
+
+**Also left.** A goal behind more states than the bound on passes allows, and a kept graph in a memory in which the task cannot be counted again.

@@ -1,7 +1,5 @@
 package org.reachline.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 
@@ -53,9 +53,12 @@ final class LongTracesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "configuration A { instance o : Order(130000)  invariant late : o.todo %s }|invariant early : o.made < 125000",
-        "configuration A { instance o : Order(130000) }  property late : AG o.todo  %s|property early : AG o.made < 125000"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "configuration A { instance o : Order(130000)  invariant late : o.todo %s }|invariant early : o.made < 125000",
+                "configuration A { instance o : Order(130000) }  property late : AG o.todo  %s|property early : AG o.made < 125000"
+            })
     void aTraceThatGaveWayIsBackOnceItsRivalIsGone(String model, String rival) throws IOException {
         assertThat(traceLengths(model.formatted(rival))).containsExactly(125_000);
         assertThat(traceLengths(model.formatted(""))).containsExactly(130_000);

@@ -110,7 +110,7 @@ class FrugalPathsTest {
 
     /** Two counters go back a step at a time, and one all the way at once. Only a far corner leads to the fault. */
     private static String tradingCounters(int tokens, String window) {
- return """
+        return """
             module Plant {
               place a = %1$d, b = %1$d, c = %1$d, x, y, z, ok = 1, fault
               transition upX : a -> x when ok  transition downX : x -> a when ok
@@ -119,8 +119,7 @@ class FrugalPathsTest {
               transition fail : ok%2$s + %3$d * x + %3$d * y + %3$d * z -> fault }
             configuration Line { instance plant : Plant  invariant safe : not plant.fault }
             """.formatted(tokens, window, tokens - 2);
-}
-
+    }
 
     private static Portions portions(long seed) {
         return new Portions(1 << 10, 16 << seed % 9);

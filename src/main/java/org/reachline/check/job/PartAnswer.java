@@ -1,8 +1,8 @@
 package org.reachline.check.job;
 
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.check.Reuse;
 import org.reachline.task.Goal;

@@ -1,11 +1,11 @@
 package org.reachline.check.job;
 
-import org.reachline.task.ShortestTraces;
-import org.reachline.task.Goal;
 import com.google.common.collect.Sets;
-import java.util.stream.Stream;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.reachline.task.FiringBudget;
+import org.reachline.task.Goal;
+import org.reachline.task.ShortestTraces;
 import org.reachline.task.Witness;
 
 /** Limits the moves that one job holds in its witnesses, however many tasks it has. Not thread-safe. */

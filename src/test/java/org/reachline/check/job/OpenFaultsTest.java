@@ -103,7 +103,9 @@ final class OpenFaultsTest {
             Outcome outcome = engine.apply(question.part().canonical().bytes());
             question.answered()
                     .accept(question.part()
-                            .lift(new Answer(outcome, Source.EXPLORED, List.of()), new TraceBudget(Witness.MAX_MOVES)::admit));
+                            .lift(
+                                    new Answer(outcome, Source.EXPLORED, List.of()),
+                                    new TraceBudget(Witness.MAX_MOVES)::admit));
         }
         assertThat(faults.witnesses()).allMatch(witness -> PlainExplorer.confirms(model, witness));
         Set<Doubt> found = new HashSet<>();

@@ -152,7 +152,6 @@ final class GraphReuseTest {
                 try (StoredResults results = new StoredResults(store)) {
                     new GraphReuse(results, memory, 0)
                             .answer(task, new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1)))
-                            
                             .ifPresent(answer -> {
                                 queried.incrementAndGet();
                                 PlainVerdicts.assertRight(task, answer.outcome().verdicts());

@@ -51,7 +51,6 @@ final class Balancer {
     private final long startNanos;
     private final Optional<Stretches> stretches;
     private final boolean outgrewNode;
-    private boolean hasOtherNodes;
     private Order.Assign current;
     private long memoryBytes;
     private long wideNanos;
@@ -83,8 +82,7 @@ final class Balancer {
         return current;
     }
 
-    void observe(long pendingWork, long heldBytes, long memberNodes) {
-        hasOtherNodes = memberNodes > 1 || !session.plan().spares().isEmpty();
+    void observe(long pendingWork, long heldBytes) {
         long now = session.nanoTime();
         peakPending =
                 Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
@@ -208,7 +206,7 @@ final class Balancer {
     /** The allocator also counts what else a node holds, such as a composition, so it may act this early. */
     private boolean isLarge() {
         double fill = (double) memoryBytes / session.environment().memory().limitBytes();
-        return outgrewNode || (hasOtherNodes && fill > Demand.MEMORY_FILL / 2);
+        return outgrewNode || (!session.plan().spares().isEmpty() && fill > Demand.MEMORY_FILL / 2);
     }
 
     private boolean isLong(long nanos) {

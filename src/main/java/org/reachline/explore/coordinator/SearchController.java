@@ -186,7 +186,7 @@ final class SearchController {
     }
 
     private void observe(Status status) {
-        balancer.observe(status.pendingWork(), status.memoryBytes(), memberNodes());
+        balancer.observe(status.pendingWork(), status.memoryBytes());
         if (parts.spill().spilling() && !moving) {
             parts.ledger().keepCount();
         }

@@ -26,10 +26,10 @@ class SpreadingTest {
             """));
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, 2, 3})
-    void aSearchThatOutgrowsOneNodeTakesTheRestOfAGroupThatHasNoSpares(long seed) {
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void aSearchThatOutgrowsOneNodeTakesTheRestOfItsGroup(long seed) {
         long states = PlainExplorer.explore(task).work().exploredStates();
-        Simulation world = new Simulation(seed, task, 2 * SimulatedNode.MEMORY_BYTES / states, 6);
+        Simulation world = new Simulation(seed, task, 3 * SimulatedNode.MEMORY_BYTES / states, 6);
         SmallSpace drawn = world.space;
         // The frontier alone never calls for a second owner.
         world.space = new SmallSpace(drawn.real(), 1 << 30, drawn.bytesPerState(), drawn.inRounds(), drawn.scouts());

@@ -4,7 +4,7 @@ Case `core-spread-runs-out-on-one-node`, found by a tester (a model).
 
 - **How it showed:** With `--spread 6` on six nodes, the search shrank to one node and failed there.
 - **Cause:** The balancer waited to pay for its last pause before it grew again, and the node filled first.
-- **Fix:** A large search does not wait. If a worker still runs out while members hold no states, the search goes back to its checkpoint on all of them, once.
+- **Fix:** A large search does not wait. If a worker still runs out while members hold no states, or the group is under half full because a move dealt by work and not by size, the search goes back to its checkpoint on all of them, once.
 - **Test:** `SpreadingTest`.
 - **Cost:** None for a search that fits.
 

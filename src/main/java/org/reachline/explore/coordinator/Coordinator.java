@@ -296,7 +296,7 @@ public final class Coordinator extends Actor {
                 && !spill.spilling()
                 && afterCount == null
                 && controller != null
-                && controller.leavesNodesEmpty()) {
+                && controller.leavesRoomOnOtherNodes()) {
             outgrewNode = true;
             return true;
         }

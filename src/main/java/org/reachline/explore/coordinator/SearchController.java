@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import com.google.common.math.LongMath;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -174,9 +175,13 @@ final class SearchController {
                 == parts.roster().ready().size();
     }
 
-    /** Whether the search could spread, and some members hold none of its states. */
-    boolean leavesNodesEmpty() {
-        return balancer.canSpread() && Seat.nodesOf(balancer.current().owners()).size() < memberNodes();
+    /** Whether the search could spread, and some members hold none of its states, or all together are under half full. */
+    boolean leavesRoomOnOtherNodes() {
+        long nodes = memberNodes();
+        long roomBytes = LongMath.saturatedMultiply(nodes, session.environment().memory().surelyGrantedBytes());
+        return balancer.canSpread()
+                && (Seat.nodesOf(balancer.current().owners()).size() < nodes
+                        || (nodes > 2 && parts.handle().progress().memoryBytes() < roomBytes / 2));
     }
 
     private long memberNodes() {

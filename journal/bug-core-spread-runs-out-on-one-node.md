@@ -9,3 +9,6 @@ Case `core-spread-runs-out-on-one-node`, found by a tester (a model).
 - **Cost:** None for a search that fits.
 
 I first blamed a group without spare nodes. That was wrong: other members already count as spares.
+
+Still open, and seen only in simulation: moves deal shards by recent work. With few shards in use and half of the group's memory needed, one owner can get twice its part and
+run out also after the second start (1 seed of 12). `SpreadingTest.aSearchFitsIntoTwiceItsMemoryHoweverUnevenItsWorkIs` shows it, and is expected to fail.

@@ -1,8 +1,8 @@
 package org.reachline.explore.coordinator;
 
-import com.google.common.math.LongMath;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -178,7 +178,8 @@ final class SearchController {
     /** Whether the search could spread, and some members hold none of its states, or all together are under half full. */
     boolean leavesRoomOnOtherNodes() {
         long nodes = memberNodes();
-        long roomBytes = LongMath.saturatedMultiply(nodes, session.environment().memory().surelyGrantedBytes());
+        long roomBytes =
+                LongMath.saturatedMultiply(nodes, session.environment().memory().surelyGrantedBytes());
         return balancer.canSpread()
                 && (Seat.nodesOf(balancer.current().owners()).size() < nodes
                         || (nodes > 2 && parts.handle().progress().memoryBytes() < roomBytes / 2));

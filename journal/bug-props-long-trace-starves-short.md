@@ -9,7 +9,8 @@ Paths to exits also took the room of findings, though a result shows them only i
 **Fix.** `ShortestTraces` decides alike in any order: a shorter trace displaces a longer one, which is dropped at once, so memory stays bounded. `FoundPaths` applies it to a task's
 witnesses, with separate limits for exits. The job applies it to the findings of all answers. Stored outcomes may lack a trace for this reason, so their key is now `outcome 3`.
 
-**Tests.** `FoundPathsTest`; `LongTracesTest.aLongTraceOfAPropertyLeavesRoomForALaterShortOne` and `theLongTracesOfEarlierTasksLeaveRoomForAShorterOne`.
+**Tests.** `FoundPathsTest`; `LongTracesTest.aLongTraceOfAPropertyLeavesRoomForALaterShortOne`; `TraceBudgetTest`. A first version of the last ran a real check, and passed without the fix,
+since the shortest task answered first.
 
 **Cost.** Stored results are computed once more. A long trace may be built and then dropped. A task's answer can hold twice as many moves, if it has long paths to both exits and findings.
 

@@ -41,17 +41,6 @@ final class LongTracesTest {
                 """)).containsExactly(125_000);
     }
 
-    @Test
-    void theLongTracesOfEarlierTasksLeaveRoomForAShorterOne() throws IOException {
-        assertThat(traceLengths("""
-                configuration A { instance o : Order(200000)  invariant some : o.todo }
-                configuration B { instance o : Order(150000)  invariant some : o.todo }
-                configuration C { instance o : Order(100000)  invariant some : o.todo }
-                initial A
-                switch toB : A -> B  switch toC : B -> C
-                """)).containsExactly(100_002);
-    }
-
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -30,10 +30,13 @@ final class TraceBudgetTest {
 
         for (int entry = 0; entry < 3; entry++) {
             ModelPart part = agenda.cut(Set.of(entry));
-            Outcome outcome = PlainExplorer.explore(CanonicalTask.decode(part.canonical().bytes()));
+            Outcome outcome =
+                    PlainExplorer.explore(CanonicalTask.decode(part.canonical().bytes()));
             agenda.answered(part, new Answer(outcome, Source.EXPLORED, List.of()));
         }
 
-        assertThat(agenda.findings()).extracting(finding -> finding.moves().size()).containsExactly(0, 80, 60);
+        assertThat(agenda.findings())
+                .extracting(finding -> finding.moves().size())
+                .containsExactly(0, 80, 60);
     }
 }

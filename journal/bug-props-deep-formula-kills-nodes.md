@@ -8,3 +8,5 @@ Case `props-deep-formula-kills-nodes`. Found by the tester `props`, a model.
   200,000 terms within a message. A handler that overflows the stack now costs its message, not the process.
 - **Test:** `ExtremeTasksTest.theDeepestFormulaReachesTheOtherNodes`.
 - **Cost:** The node protocol changes.
+
+`ThreadDeathTest` ended the thread of the links with a `StackOverflowError` in a handler, which is now only dropped, so the full suite hung there. It throws an `InternalError` on that thread instead, and asserts the same.

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -135,17 +136,8 @@ class LocalClusterTest {
                 .withCatalog(members().subList(0, 1))
                 .write(old);
         String[] replace = {"catalog", "replace", "node-1", "node-4", "--cluster", old.toString()};
-        PrintWriter endingAtItsFirstLine = new PrintWriter(Writer.nullWriter()) {
-            @Override
-            public void println(String line) {
-                throw new IllegalArgumentException("interrupted");
-            }
-        };
-        assertThat(Main.run(endingAtItsFirstLine, new PrintWriter(Writer.nullWriter()), replace))
-                .isNotZero();
-        ProcessHandle former = ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("cluster/pids/node-1"))))
-                .orElseThrow();
-        assertThat(former.destroyForcibly()).isTrue();
+        assertThat(breakOff(replace)).contains("interrupted");
+        kill("node-1");
 
         reachline((Object[]) replace).expect(0);
 
@@ -153,6 +145,46 @@ class LocalClusterTest {
                 .extracting(Peer::name)
                 .containsExactly("node-2", "node-3", "node-4");
         assertThat(Path.of(old + ".changing")).doesNotExist();
+        reachline("status", "--cluster", old).expect(0);
+    }
+
+    @Test
+    void aRecoveryThatBrokeOffIsFinishedByTheSameCommand() throws Exception {
+        up(4).expect(0);
+        String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
+        Peer first = members().getFirst();
+        kill("node-2");
+        kill("node-3");
+        String[] recover = {
+            "catalog", "recover", "node-4=" + first.host() + ":" + (first.port() + 6),
+            "--cluster", folder.resolve("cluster/cluster.json").toString()
+        };
+        while (!breakOff(recover).contains("interrupted")) {
+            Thread.sleep(200);
+        }
+
+        assertThat(reachline((Object[]) recover).expect(0).out()).contains("recovered already", "node-2, node-3");
+
+        assertThat(members()).extracting(Peer::name).containsExactly("node-1", "node-4");
+        assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    /** Runs a command up to its first line of output, and returns its errors. */
+    private static String breakOff(String... command) {
+        PrintWriter ending = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void println(String line) {
+                throw new IllegalArgumentException("interrupted");
+            }
+        };
+        StringWriter errors = new StringWriter();
+        assertThat(Main.run(ending, new PrintWriter(errors, true), command)).isNotZero();
+        return errors.toString();
+    }
+
+    private void kill(String node) throws Exception {
+        long pid = Long.parseLong(Files.readString(folder.resolve("cluster/pids").resolve(node)));
+        assertThat(ProcessHandle.of(pid).orElseThrow().destroyForcibly()).isTrue();
     }
 
     private List<Peer> members() throws Exception {

@@ -42,7 +42,8 @@ class ThreadDeathTest {
             ThreadFailures.haltOnDeath(3);
             String kind = arguments[0];
             Runnable task = () -> {
-                throw new StackOverflowError("injected");
+                // A message that overflows the stack of its handler is only dropped.
+                throw kind.equals("links") ? new InternalError("injected") : new StackOverflowError("injected");
             };
             switch (kind) {
                 case "pool" -> ThreadPools.queueing(kind, 1).execute(task);

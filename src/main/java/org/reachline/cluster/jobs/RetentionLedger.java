@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * For how long the catalog keeps the jobs that have ended. One thread uses it.
  *
- * <p>Each member stands for a retention, and the longest counts. A new member stands for at least the catalog's, and a
- * member changes its stand only by starting with another value. So neither a change of leader, nor one of members, nor an
+ * <p>Each member stands for a retention, and the longest counts. A member stands for less than the catalog's only by
+ * starting with another value than before, and only until some member leaves. So neither a change of leader, nor one of members, nor an
  * option that was left out, shortens the retention.
  */
 public final class RetentionLedger {
@@ -76,8 +76,11 @@ public final class RetentionLedger {
     private Stored revise(Stored before, List<String> names) {
         Map<String, Stand> stands = new HashMap<>();
         long longest = 0;
+        // A member that has left may be the one that stood for the retention.
+        long leastMillis = names.containsAll(before.members().keySet()) ? 0 : before.keptMillis();
         for (String name : names) {
-            Optional<Stand> stand = standOf(name, before);
+            Optional<Stand> stand = standOf(name, before)
+                    .map(own -> new Stand(own.givenMillis(), Math.max(leastMillis, own.keptMillis())));
             stand.ifPresent(known -> stands.put(name, known));
             longest = Math.max(longest, stand.map(Stand::keptMillis).orElse(before.keptMillis()));
         }
@@ -90,10 +93,8 @@ public final class RetentionLedger {
         if (given == null || (last != null && last.givenMillis() == given)) {
             return Optional.ofNullable(last);
         }
-        if (last == null) {
-            return Optional.of(new Stand(given, Math.max(given, before.keptMillis())));
-        }
-        return Optional.of(new Stand(given, given == NOT_GIVEN ? last.keptMillis() : given));
+        boolean asksForIt = last != null && given != NOT_GIVEN;
+        return Optional.of(new Stand(given, asksForIt ? given : Math.max(given, before.keptMillis())));
     }
 
     private static void report(Stored next) {

@@ -60,6 +60,24 @@ class MembersRetentionTest {
         assertThat(holdsResult()).isFalse();
     }
 
+    @Test
+    void aLowerValueIsTakenBackByLeavingTheOptionOut() {
+        List<Peer> mistaken = List.of(cluster.members.getFirst());
+        restart(mistaken, SHORT_MILLIS);
+        restart(mistaken, RetentionLedger.NOT_GIVEN);
+        restart(cluster.members.subList(1, 3), SHORT_MILLIS);
+        assertKeptForLong();
+    }
+
+    @Test
+    void losingTheMembersThatStoodForTheLongerValueShortensNothing() {
+        List<Peer> survivor = List.of(cluster.members.getFirst());
+        restart(survivor, SHORT_MILLIS);
+        cluster.catalog.members = survivor;
+        cluster.catalog.elect(survivor.getFirst());
+        assertKeptForLong();
+    }
+
     private void assertKeptForLong() {
         cluster.time.pass(LONG_MILLIS * 3 / 4);
         assertThat(holdsResult()).isTrue();

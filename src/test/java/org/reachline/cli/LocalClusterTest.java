@@ -1,10 +1,10 @@
 package org.reachline.cli;
 
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -156,8 +156,11 @@ class LocalClusterTest {
         kill("node-2");
         kill("node-3");
         String[] recover = {
-            "catalog", "recover", "node-4=" + first.host() + ":" + (first.port() + 6),
-            "--cluster", folder.resolve("cluster/cluster.json").toString()
+            "catalog",
+            "recover",
+            "node-4=" + first.host() + ":" + (first.port() + 6),
+            "--cluster",
+            folder.resolve("cluster/cluster.json").toString()
         };
         while (!breakOff(recover).contains("interrupted")) {
             Thread.sleep(200);
@@ -183,7 +186,8 @@ class LocalClusterTest {
     }
 
     private void kill(String node) throws Exception {
-        long pid = Long.parseLong(Files.readString(folder.resolve("cluster/pids").resolve(node)));
+        long pid =
+                Long.parseLong(Files.readString(folder.resolve("cluster/pids").resolve(node)));
         assertThat(ProcessHandle.of(pid).orElseThrow().destroyForcibly()).isTrue();
     }
 

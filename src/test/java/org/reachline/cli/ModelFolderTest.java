@@ -43,4 +43,22 @@ class ModelFolderTest {
                         "1 repeated folder: " + night.resolve("loop"),
                         "1 other file: " + night.resolve("junit.xml"));
     }
+
+    @Test
+    void onlyItsRootElementMakesAFileANet() throws IOException {
+        Path night = Files.createDirectory(folder.resolve("night"));
+        Files.writeString(night.resolve("convert.xsl"), "<?xml version='1.0'?><stylesheet><pnml/></stylesheet>");
+        Files.writeString(night.resolve("formulas.xml"), "<!-- for <pnml> --><property-set/>");
+        Files.writeString(
+                night.resolve("net.xml"),
+                NET.replace("?>", "?><!-- <a> --><!DOCTYPE pnml [<!ELEMENT net ANY><!-- <b> -->]><?c <d> ?>"));
+
+        Run run = Run.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
+                .expect(1);
+
+        assertThat(run.results())
+                .map(result -> Path.of(result.model()))
+                .containsExactly(night.resolve("net.xml"));
+        assertThat(run.err()).contains("2 other files");
+    }
 }

@@ -37,6 +37,12 @@ class PnmlTest {
                 <arc source='a' target='t'><inscription><text>2</text><comment>two</comment></inscription></arc> | 3/2
                 <arc source='a' target='t'><inscription><graphics/></inscription></arc> | 5/4
                 <arc source='a' target='t' type='test'><arctype><text>read</text></arctype></arc> | 1/1
+                <transition id='u'><toolspecific tool='e'><property key='activity' value='transfer'/><step><text>Reset</text></step><signal name='test' value='1'/></toolspecific></transition> | 1/2
+                <place id='b'><toolspecific tool='e' readOnly='true'><x type='double'>1.5</x><sensor value='weight'/></toolspecific></place> | 1/1
+                <transition id='u'><toolspecific tool='e'><stochastic><weight>3</weight></stochastic><option name='weight' value='3'/></toolspecific></transition> | 1/2
+                <place id='b'>&#160;<initialMarking>&#160;<text>2</text></initialMarking>&#8203;</place><arc source='b' target='t'/> | 3/2
+                <arc source='a' target='t'><graphics><type>curve</type><font><weight>700</weight></font></graphics></arc> | 5/4
+                <arc source='a' target='t'><inscription><graphics><offset x='1' y='2'/></graphics><toolspecific tool='e'><x>2</x></toolspecific></inscription></arc> | 5/4
                 <name><text>lone transition</text></name> | 1/1
                 <arc source='a' target='t'><name><text>2</text></name></arc> | 5/4
                 <arc source='a' target='t'/><arc source='a' target='t'/> | 3/2
@@ -69,6 +75,22 @@ class PnmlTest {
         return table("""
                 <arc source='a' target='nowhere'/> | unknown node 'nowhere'
                 <arc source='a' target='a'/> | does not join a place and a transition
+                <arc source='a' target='t'><toolspecific tool='e'><property><key>inhibitor</key><value>true</value></property></toolspecific></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><property><name>weight</name><value>2</value></property></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><knob name='weight' value='2'/></toolspecific></arc> | weight in tool data
+                <transition id='u'><toolspecific tool='e'><option name='delay'>2</option></toolspecific></transition> | timed nets
+                <toolspecific tool='e'><arc ref='x'><entry><key>weight</key><value>2</value></entry></arc></toolspecific> | weight in tool data
+                <transition id='u'><toolspecific tool='e'><uses from='a' weight='2'/></toolspecific></transition> | weight in tool data
+                <toolspecific tool='e'><transition ref='t'><uses ref='a'><weight>2</weight></uses></transition></toolspecific> | weight in tool data
+                <transition id='u'><toolspecific tool='e'><uses place='a' type='reset'/></toolspecific></transition> | special arc
+                <place id='b'><toolspecific tool='e'><transition ref='t' type='read'/></toolspecific></place> | read arc
+                <place id='b'><toolspecific tool='e' arcType='reset'/></place> | special arc
+                <arc source='a' target='t'><name><type value='inhibitor'/></name></arc> | inhibitor arc in a name, a note or graphics
+                <arc source='a' target='t'><graphics><type><text>reset</text></type></graphics></arc> | special arc in a name
+                <arc source='a' target='t'><graphics><weight>2</weight></graphics></arc> | weight in a name
+                <arc source='a' target='t'><inscription><graphics><text>2</text></graphics></inscription></arc> | no value
+                <arc source='a' target='t'><inscription><toolspecific tool='e'><value>2</value></toolspecific></inscription></arc> | no value
+                <place id='b'><initialMarking><graphics>2</graphics></initialMarking></place> | no value
                 <arc source='a'/> | has no 'target'
                 <place id='t'/> | repeated
                 <arc source='a' target='t'><type value='reset'/></arc> | reset arc

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,29 @@ class SavedFilesTest {
         for (int length = first.length + 1; length < both.length; length++) {
             Sources cut = Models.sources(Arrays.copyOf(both, length));
             assertThatThrownBy(() -> ModelReader.read(cut)).hasMessageContaining("cut short");
+        }
+    }
+
+    @Test
+    void anExtraFieldInAGzipHeaderMayHoldAnything() {
+        byte[] plain = Gzip.pack(Models.PUSHER.getBytes(UTF_8));
+        byte[] header = Arrays.copyOf(plain, 10);
+        header[3] |= 4;
+        byte[] extra = {5, 0, 'h', 'e', 'l', 'l', 'o'};
+        byte[] packed = Bytes.concat(header, extra, Arrays.copyOfRange(plain, header.length, plain.length));
+        assertThat(ModelReader.read(Models.sources(packed))).isEqualTo(Models.parse(Models.PUSHER));
+    }
+
+    @Test
+    void onlyZerosMayFollowTheLastGzipMemberWhereverItEnds() {
+        Random random = new Random(1);
+        for (int length = 0; length < 1200; length++) {
+            byte[] content = new byte[length];
+            random.nextBytes(content);
+            byte[] twice = Bytes.concat(Gzip.pack(content), Gzip.pack(content));
+            assertThat(new SourceFile("m", twice).firstBytes(9999)).isEqualTo(Bytes.concat(content, content));
+            SourceFile longer = new SourceFile("m", Bytes.concat(twice, new byte[] {1}));
+            assertThatThrownBy(() -> longer.firstBytes(9999)).hasMessageContaining("damaged");
         }
     }
 

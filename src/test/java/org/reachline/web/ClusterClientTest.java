@@ -186,7 +186,7 @@ class ClusterClientTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {502, 504})
+    @ValueSource(ints = {408, 500, 502, 504, 522})
     void passesOverAMemberThatItsProxyDoesNotReach(int status) throws IOException {
         Javalin proxy = proxy(context -> context.status(status));
         try (ClusterClient client = client(CREDENTIALS, System::nanoTime, proxy.port(), serve(new FakeJobs()))) {

@@ -18,7 +18,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.check.local.LocalChecker;
 import org.reachline.cli.Main;
 import org.reachline.cluster.ClusterFile;
@@ -91,13 +94,9 @@ class MisreadJobsTest {
                             .statusCode())
                     .isEqualTo(200);
         }
-        byte[] watch = Cbor.write(new BulkMessages.Watch(List.of("broken", "open"), 0, false));
-        JobUpdates updates = Cbor.read(
-                send(request(BulkMessages.UPDATES).POST(HttpRequest.BodyPublishers.ofByteArray(watch)))
-                        .body(),
-                JobUpdates.class);
-        assertThat(ClusterClient.decode(updates.ended().get("broken")).status()).isEqualTo(Status.COMPLETE);
-        assertThat(ClusterClient.decode(updates.ended().get("open")).status()).isEqualTo(Status.REFUSED);
+        assertThat(watchAsEarlierCommand("broken", 0).status()).isEqualTo(Status.COMPLETE);
+        assertThat(watchAsEarlierCommand("open", 0).status()).isEqualTo(Status.REFUSED);
+        assertThat(watchAsEarlierCommand("open", 500).status()).isEqualTo(Status.REFUSED);
         assertThat(Json.read(send(request("/api/v1/jobs?limit=20")).body(), JobPage.class)
                         .jobs())
                 .filteredOn(job -> job.verdicts().stream()
@@ -105,6 +104,25 @@ class MisreadJobsTest {
                 .map(JobSummary::job)
                 .containsExactly("clean");
         assertThat(run("result", "--json", "broken")).isEqualTo(1);
+    }
+
+    @Test
+    void anEarlierCommandGetsTheCountOfItsQueryButNoCleanCheck() throws Exception {
+        add("asked", BROKEN.withQuery("lamp.lit"));
+        Result.Complete stored = (Result.Complete) jobs.results.get("asked");
+
+        assertThat(watchAsEarlierCommand("asked", 500)).isInstanceOfSatisfying(Result.Complete.class, result -> {
+            assertThat(result.properties().getLast()).isEqualTo(stored.properties().getLast());
+            assertThat(result.failedProperties()).map(PropertyResult::name).containsExactly(Undecided.OF_QUERY);
+        });
+        assertThat(watchAsEarlierCommand("asked", 0).status()).isEqualTo(Status.REFUSED);
+    }
+
+    private Result watchAsEarlierCommand(String job, long waitMillis) throws Exception {
+        byte[] watch = Cbor.write(new BulkMessages.Watch(List.of(job), waitMillis, false));
+        HttpResponse<byte[]> reply =
+                send(request(BulkMessages.UPDATES).POST(HttpRequest.BodyPublishers.ofByteArray(watch)));
+        return ClusterClient.decode(Cbor.read(reply.body(), JobUpdates.class).ended().get(job));
     }
 
     private void add(String job, Sources sources) {

@@ -9,9 +9,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.reachline.language.diagnostic.ModelException;
 
 /** One file as stored. Its format is told by its content, never by its name. */
@@ -19,7 +17,8 @@ record SourceFile(String name, byte[] stored) {
     /** Over bytes: a '<' after nothing but white space, byte-order marks and the zeros of UTF-16. */
     private static final Pattern XML_START = Pattern.compile("[\\s\\x00\\xEF\\xBB\\xBF\\xFE\\xFF]*<");
 
-    private static final Pattern NET_START = Pattern.compile("<([\\w.-]+:)?pnml[\\s/>]");
+    /** A comment, an instruction or a start tag. A parser would miss a net whose prologue is damaged. */
+    private static final Pattern MARKUP = Pattern.compile("(?s)<!--.*?(?:-->|\\z)|<\\?(?:xml\\s|.*?(?:\\?>|\\z))|<(?:[\\w.-]++:)?(?<element>[^\\s/>!][^\\s/>]*+)");
 
     private static final int PROBE_BYTES = 4096;
 
@@ -36,7 +35,7 @@ record SourceFile(String name, byte[] stored) {
         }
         String text = start.toString(StandardCharsets.ISO_8859_1);
         return XML_START.matcher(text).lookingAt()
-                && NET_START.matcher(text.replace("\0", "")).find();
+                && MARKUP.matcher(text.replace("\0", "")).results().map(markup -> markup.group("element")).filter(Objects::nonNull).limit(1).anyMatch("pnml"::equals);
     }
 
     boolean isXml() {
@@ -57,27 +56,12 @@ record SourceFile(String name, byte[] stored) {
 
     /** Passes the content, unpacked if it is gzipped, to a reader that must limit how much it reads. */
     <T> T read(ContentReader<T> reader) {
-        ByteArrayInputStream bytes = new ByteArrayInputStream(stored);
-        // The JDK's stream takes a damaged header of a later member for the end of the file.
-        try (InputStream content = isGzipped()
-                ? GzipCompressorInputStream.builder()
-                        .setInputStream(bytes)
-                        .setDecompressConcatenated(true)
-                        .setOnMemberEnd(_ -> skipPadding(bytes))
-                        .get()
-                : bytes) {
+        try (InputStream content = isGzipped() ? new WholeGzipStream(stored) : new ByteArrayInputStream(stored)) {
             return reader.read(content);
         } catch (IOException e) {
             throw new ModelException(
                     name,
                     "the gzip data is damaged or cut short: " + Objects.toString(e.getMessage(), "unexpected end"));
-        }
-    }
-
-    /** Like gzip itself, passes over the zeros that fill a file up to a whole block. */
-    private void skipPadding(ByteArrayInputStream bytes) throws IOException {
-        if (IntStream.range(stored.length - bytes.available(), stored.length).allMatch(index -> stored[index] == 0)) {
-            bytes.skipNBytes(bytes.available());
         }
     }
 

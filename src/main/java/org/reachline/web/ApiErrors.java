@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /** Gives each failure of a request its HTTP status and its message. Only 429 and 503 invite another try. */
 final class ApiErrors {
+    static final String INTERNAL = "internal error; this member's log has the cause";
+
     private static final Logger LOG = LoggerFactory.getLogger(ApiErrors.class);
 
     private ApiErrors() {}
@@ -83,7 +85,7 @@ final class ApiErrors {
         }
         context.res().resetBuffer();
         String message = status == HttpStatus.INTERNAL_SERVER_ERROR
-                ? "internal error; this member's log has the cause"
+                ? INTERNAL
                 : cause instanceof IOException
                         ? "the request did not arrive whole"
                         : String.valueOf(cause.getMessage());

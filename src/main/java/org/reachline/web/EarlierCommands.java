@@ -15,8 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.protocol.JobUpdates;
@@ -45,6 +49,10 @@ final class EarlierCommands {
             undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
+        boolean isQuery() {
+            return undecided.stream().map(Row::name).anyMatch(Undecided.OF_QUERY::equals);
+        }
+
         boolean failsOnlyByProperties() {
             return !deadlock
                     && configurations.stream().allMatch(row -> row.violated().isEmpty())
@@ -53,7 +61,7 @@ final class EarlierCommands {
     }
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-    private record Row(boolean holds, List<String> violated) {}
+    private record Row(@Nullable String name, boolean holds, List<String> violated) {}
 
     /** They name no release. But they are the JDK's client as it comes, which sends no {@code Accept}. */
     static boolean mayHaveSent(Context context) {
@@ -69,15 +77,35 @@ final class EarlierCommands {
     }
 
     /** Refuses job by job. Those that ask for updates know {@code properties}. */
-    static JobUpdates understood(JobUpdates updates) {
+    static JobUpdates understood(JobUpdates updates, boolean waits, ReplyRooms rooms) {
         Map<String, Packed> ended = new HashMap<>(updates.ended());
         ended.replaceAll((job, result) -> {
             Gist gist = gist(new PackedResult(result));
+            if (waits && gist.isQuery()) {
+                try (ReplyRoom.Share _ = rooms.timelines().reserve(ReplyRooms.TIMELINE_BYTES)) {
+                    return Packed.ofValue(failedAsCheck((Result.Complete) new PackedResult(result).decode()));
+                }
+            }
             return gist.undecided().isEmpty()
                     ? result
                     : Packed.ofValue(new Result.Unanswered(gist.model(), job, Status.REFUSED, UPGRADE));
         });
         return new JobUpdates(ended, updates.unknown(), updates.progress());
+    }
+
+    /**
+     * Their {@code query} and {@code result --wait} send the same request. The one reads only the last property and
+     * the other judges all, so a failed property in front leaves the count and takes away the "ok".
+     */
+    private static Result failedAsCheck(Result.Complete query) {
+        String configuration = query.configurations().getFirst().name();
+        Stream<PropertyResult> unjudged = query.undecided().stream()
+                .filter(open -> open.name().equals(Undecided.OF_QUERY))
+                .map(open -> PropertyResult.failure(open.name(), null, configuration, open.location(), open.message()));
+        return new Result.Complete(
+                query.model(), query.job(), query.states(), query.edges(), query.deadlock(), query.configurations(),
+                Stream.concat(unjudged, query.properties().stream()).toList(),
+                query.warnings(), query.work());
     }
 
     /** One job must not make them lose a whole list, so it gains a verdict that they show as a finding. */

@@ -79,7 +79,7 @@ final class Exchange {
         try {
             boolean answered = endsWithin(CompletableFuture.anyOf(reply, probe), timeout)
                     && probe.state() == Future.State.SUCCESS
-                    && !Failover.NOT_REACHED.contains(probe.resultNow().statusCode());
+                    && !Failover.isProxyFailure(probe.resultNow().statusCode());
             return reply.isDone() || answered || received.size() > receivedBefore;
         } finally {
             probe.cancel(true);

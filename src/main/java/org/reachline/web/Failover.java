@@ -38,10 +38,9 @@ final class Failover implements AutoCloseable {
 
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final int TIMED_OUT = 408;
+    private static final int FIRST_SERVER_ERROR = 500;
     private static final int UNAVAILABLE = 503;
-
-    /** What a proxy answers for a member that is down or silent. */
-    static final Set<Integer> NOT_REACHED = Set.of(502, 504);
 
     private final ClusterFile cluster;
     private final Patience patience;
@@ -64,6 +63,11 @@ final class Failover implements AutoCloseable {
         String scheme = host.isLoopbackAddress() ? "http" : "https";
         return URI.create(
                 scheme + "://" + HostAndPort.fromParts(host.getHostAddress(), ClusterFile.apiPort(member)) + "/");
+    }
+
+    /** Whether a proxy may answer this when it fails itself, or for a member that is down or silent. */
+    static boolean isProxyFailure(int status) {
+        return status == TIMED_OUT || (status >= FIRST_SERVER_ERROR && status != UNAVAILABLE);
     }
 
     /**
@@ -136,7 +140,7 @@ final class Failover implements AutoCloseable {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
-        if (NOT_REACHED.contains(response.statusCode())) {
+        if (isProxyFailure(response.statusCode()) && !Replies.Problem.in(response).equals(ApiErrors.INTERNAL)) {
             throw new IOException("its proxy answers " + response.statusCode());
         }
         if (response.statusCode() == UNAVAILABLE) {

@@ -1,5 +1,6 @@
 package org.reachline.language.pnml;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,19 @@ import org.reachline.model.Location;
 record Element(String name, Map<String, String> attributes, String text, List<Element> children, Location location) {
     /** The children and attributes that hold a label's value. */
     static final Set<String> VALUE_HOLDERS = Set.of("text", "value");
+
+    /** White space, with the no-break and zero-width spaces that pasted text brings along. */
+    static final CharMatcher SPACE = CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF"));
+
+    boolean hasText() {
+        return !SPACE.matchesAllOf(text);
+    }
+
+    /** Whether it has an attribute or a child of one of these names. */
+    boolean hasAny(Set<String> names) {
+        return attributes.keySet().stream().anyMatch(names::contains)
+                || children.stream().map(Element::name).anyMatch(names::contains);
+    }
 
     String required(String attribute) {
         String value = attributes.getOrDefault(attribute, "");
@@ -32,7 +46,7 @@ record Element(String name, Map<String, String> attributes, String text, List<El
         List<String> values = Stream.concat(
                         Stream.ofNullable(attributes.get(label)),
                         children(label).stream().flatMap(Element::values))
-                .map(String::strip)
+                .map(SPACE::trimFrom)
                 .filter(value -> !value.isEmpty())
                 .distinct()
                 .toList();

@@ -48,8 +48,6 @@ enum Extension {
     private static final Predicate<String> COLOUR = Pattern.compile("colou?rs?").asMatchPredicate();
     private static final Predicate<String> ABOUT_TOKENS =
             Pattern.compile("(token|tokens|marking|inscription)/$").asPredicate();
-    private static final Predicate<String> ABOUT_ARCS =
-            Pattern.compile("(arc|edge|input|output|pre|post|place)s?/").asPredicate();
     private static final Predicate<String> PAINT = Pattern.compile(
                     "true|(#|0x)?\\p{XDigit}{3,8}|[-\\d.,; ]+|(rgb|hsl|java\\.awt).*|(light|dark)?[ _]?(black|white|gr[ae]y"
                             + "|red|green|blue|yellow|orange|purple|pink|brown|cyan|magenta|transparent)")
@@ -94,15 +92,21 @@ enum Extension {
         }
     }
 
-    /** A transition's weight is its chance in a stochastic net, and what is read-only but no arc is locked. */
+    /**
+     * A transition's weight is its chance in a stochastic net, and what is read-only but no arc is locked. A word that
+     * is only a value in a node's data, such as the activity "transfer", is no setting.
+     */
     private boolean isHarmlessElsewhere(Setting use) {
+        if (this != INHIBITOR_ARC && NAMES_A_KIND.test(use.key()) && !isNamedBy(use.key()) && use.isAboutNode()) {
+            return true;
+        }
         return switch (this) {
             case WEIGHT ->
-                use.value().matches("1(\\.0*)?|bold|normal")
+                use.value().matches("1(\\.0*)?")
                         || (use.key().equals("weight")
                                 && use.path().contains("transition")
-                                && !ABOUT_ARCS.test(use.path()));
-            case READ_ARC -> use.key().equals("readonly") && !ABOUT_ARCS.test(use.path());
+                                && use.isAboutNode());
+            case READ_ARC -> use.key().equals("readonly") && !use.isAboutArc();
             default -> false;
         };
     }
@@ -110,7 +114,11 @@ enum Extension {
     void refuseUnless(Element owner, List<Setting> settings, Predicate<Setting> harmless) {
         for (Setting use : settings) {
             if (isUsedBy(use) && !harmless.test(use)) {
-                String where = use.tool().isEmpty() ? "an attribute" : "tool data";
+                String where = switch (use.tool()) {
+                    case "" -> "an attribute";
+                    case Labels.COSMETIC_DATA -> Labels.COSMETIC_DATA;
+                    default -> "tool data";
+                };
                 throw owner.error("%s has %s in %s ('%s'): %s".formatted(owner, noun, where, use.key(), advice));
             }
         }
@@ -123,7 +131,8 @@ enum Extension {
             case DELAY -> named && !setting.tool().equals("WoPeD");
             case GUARD -> named && !setting.value().equals("true");
             case COLOURS -> named || isColourOfTokens(setting);
-            case MARKING, WEIGHT -> named && !setting.value().equals("true");
+            case MARKING -> named && !setting.value().equals("true");
+            case WEIGHT -> named && !setting.value().matches("true|bold|normal");
             default -> named;
         };
         boolean isKind = NAMES_A_KIND.test(setting.key()) && isNamedBy(Setting.key(setting.value()));

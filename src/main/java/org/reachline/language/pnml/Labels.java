@@ -9,6 +9,10 @@ import org.reachline.language.diagnostic.ModelException;
 /** Which labels mean nothing for behaviour, and why the others that are not read are refused. */
 final class Labels {
     static final String TOOL_DATA = "toolspecific";
+
+    /** Takes the place of a tool's name for a label that has strayed into a cosmetic one. */
+    static final String COSMETIC_DATA = "a name, a note or graphics";
+
     static final String COLOURED =
             "coloured (symmetric or high-level) nets are not supported; unfold it to a place/transition net";
     static final String TIMED = "timed nets are not supported in PNML; write the net as a .tnces model";
@@ -82,6 +86,20 @@ final class Labels {
         return ANALYSIS.contains(name);
     }
 
+    static boolean isStyle(String name) {
+        return STYLE.contains(name);
+    }
+
+    /** Whether an element inside a cosmetic label may be a label of the node, which only its value can tell. */
+    static boolean mayHaveStrayed(String name) {
+        return COMMON_VALUES.contains(name) && !Element.VALUE_HOLDERS.contains(name);
+    }
+
+    /** Wraps such an element, so that it is judged by its words, as a tool's data is. */
+    static Element asToolData(Element strayed) {
+        return new Element(TOOL_DATA, Map.of("tool", COSMETIC_DATA), "", List.of(strayed), strayed.location());
+    }
+
     /** The text of a name or a note is prose, in which no word is a setting. */
     static boolean isIgnoredInToolData(String parent, String name) {
         return isAnalysis(name)
@@ -97,7 +115,7 @@ final class Labels {
         Set<String> names = new HashSet<>(List.of(understood));
         names.add(TOOL_DATA);
         node.children().forEach(label -> require(label, names, node.toString()));
-        if (!node.text().isBlank()) {
+        if (node.hasText()) {
             throw node.error(node + " has text outside its labels, and ignoring it could change the result");
         }
     }
@@ -116,7 +134,7 @@ final class Labels {
     /** Refuses a label that has an ignored child in place of a value, since the value is then likely in that child. */
     static void requireValueBeside(Element ignored, Element label) {
         if ((VALUES.contains(label.name()) || COMMON_VALUES.contains(label.name()))
-                && label.text().isBlank()
+                && !label.hasText()
                 && label.attributes().keySet().stream().noneMatch(Element.VALUE_HOLDERS::contains)
                 && label.children().stream().allMatch(child -> child.name().equals(TOOL_DATA))) {
             throw ignored.error(

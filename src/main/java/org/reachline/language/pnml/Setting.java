@@ -4,7 +4,10 @@ import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,7 +22,12 @@ import java.util.stream.Stream;
 record Setting(String key, String value, String path, String tool) {
     private static final CharMatcher LETTERS = CharMatcher.inRange('a', 'z');
     private static final Set<String> VALUE_HOLDERS = Set.of("text", "value");
-    private static final Set<String> PAIRS = Set.of("property", "attribute", "param", "parameter", "entry", "data");
+    private static final Set<String> PAIRS = Set.of("property", "prop", "attribute", "attr", "param", "parameter", "entry", "data", "option", "setting", "field", "item", "pair", "meta", "tag");
+    private static final List<String> NAME_HOLDERS = List.of("key", "name");
+    private static final Set<String> ARC_ENDS = Set.of("from", "to", "source", "target", "place");
+    private static final Set<String> REFERENCES = Set.of("ref", "idref", "transition", "arc");
+    private static final Pattern NODE = Pattern.compile("(place|transition)s?/");
+    private static final Pattern ARC = Pattern.compile("(arc|edge|input|output|pre|post|preset|postset|consume|produce|place|transition)s?/");
 
     /** Returns the settings of a node and of its labels, but for the named attributes of the node itself. */
     static List<Setting> of(Element node, Set<String> exceptAttributes) {
@@ -29,9 +37,9 @@ record Setting(String key, String value, String path, String tool) {
     }
 
     /** Returns the settings in an element of a tool's data, itself included. */
-    static List<Setting> ofToolData(Element data, List<String> around, String tool) {
+    static List<Setting> ofToolData(Element data, List<Element> around, String tool) {
         List<Setting> settings = new ArrayList<>();
-        String path = around.stream().map(name -> key(name) + "/").collect(Collectors.joining());
+        String path = around.stream().map(Setting::step).collect(Collectors.joining());
         collect(data, Set.of(), path, tool, settings);
         return settings;
     }
@@ -45,31 +53,64 @@ record Setting(String key, String value, String path, String tool) {
         return VALUE_HOLDERS.contains(child.name());
     }
 
+    static boolean holdsNameOrValue(Element child) {
+        return NAME_HOLDERS.contains(child.name()) || holdsValue(child);
+    }
+
     static String key(String name) {
         return LETTERS.retainFrom(name.substring(name.indexOf(':') + 1).toLowerCase(Locale.ROOT));
     }
 
+    /** Whether it stands in data about an arc, or about a place's or transition's tie to another node. */
+    boolean isAboutArc() {
+        Matcher node = NODE.matcher(path);
+        String beyondNode = node.find() ? path.replaceAll("[a-z]*" + node.group(1) + "s?/", "") : path;
+        return ARC.matcher(beyondNode).find() || key.startsWith("arc") || key.startsWith("edge");
+    }
+
+    /** Whether it is about a place or a transition alone. */
+    boolean isAboutNode() {
+        return NODE.matcher(path).find() && !isAboutArc();
+    }
+
     /** Returns the name that an element gives: its own, or that in {@code <property key="name">}. */
-    static String key(Element element) {
+    private static String key(Element element) {
         String own = key(element.name());
-        return PAIRS.contains(own)
-                ? key(element.attributes()
-                        .getOrDefault("key", element.attributes().getOrDefault("name", own)))
-                : own;
+        return PAIRS.contains(own) ? statedName(element).orElse(own) : own;
+    }
+
+    private static Optional<String> statedName(Element pair) {
+        return NAME_HOLDERS.stream()
+                .flatMap(holder -> Stream.concat(
+                        Stream.ofNullable(pair.attributes().get(holder)),
+                        pair.children(holder).stream().map(Setting::valueOf)))
+                .map(Setting::key)
+                .findFirst();
+    }
+
+    /** Returns what an element adds to a path. One that points at a node stands for an arc, whatever its name. */
+    private static String step(Element element) {
+        String own = element.name().equals(Labels.TOOL_DATA) ? "" : key(element) + "/";
+        boolean isNode = NODE.matcher(own).find();
+        return element.hasAny(ARC_ENDS) || (!isNode && element.hasAny(REFERENCES)) ? "arc/" + own : own;
     }
 
     private static void collect(
             Element element, Set<String> except, String path, String outerTool, List<Setting> settings) {
         boolean startsToolData = element.name().equals(Labels.TOOL_DATA);
         String tool = startsToolData ? toolOf(element) : outerTool;
-        String key = key(element);
+        String inner = path + step(element);
         if (startsToolData) {
             settings.add(new Setting("text", normal(element.text()), path, tool));
         } else if (!tool.isEmpty()) {
             String value = valueOf(element);
-            settings.add(new Setting(key, value.isEmpty() && isFlag(element) ? "true" : value, path, tool));
+            settings.add(new Setting(key(element), value.isEmpty() && isFlag(element) ? "true" : value, path, tool));
+            // Away from arcs, a name may be that of a thing in the plant, as in <signal name="reset" value="1"/>.
+            statedName(element)
+                    .map(name -> new Setting(name, value, path, tool))
+                    .filter(pair -> pair.isAboutArc() || element.hasAny(Set.of("key")))
+                    .ifPresent(settings::add);
         }
-        String inner = startsToolData ? path : path + key + "/";
         element.attributes().forEach((name, value) -> {
             boolean isProse = Labels.isCosmetic(element.name()) && VALUE_HOLDERS.contains(name);
             if (!except.contains(name) && !isProse) {
@@ -84,7 +125,7 @@ record Setting(String key, String value, String path, String tool) {
                 && element.children().stream().noneMatch(Setting::holdsValue);
     }
 
-    private static String valueOf(Element element) {
+    static String valueOf(Element element) {
         return Stream.concat(
                         Stream.of(element.text(), element.attributes().getOrDefault("value", "")),
                         element.children().stream().filter(Setting::holdsValue).map(Setting::valueOf))
@@ -93,6 +134,6 @@ record Setting(String key, String value, String path, String tool) {
     }
 
     private static String normal(String value) {
-        return value.strip().toLowerCase(Locale.ROOT);
+        return Element.SPACE.trimFrom(value).toLowerCase(Locale.ROOT);
     }
 }

@@ -165,8 +165,9 @@ final class XmlCursor {
             if (isToolData && Labels.isIgnoredInToolData(start.name(), name())) {
                 skip();
             } else if (!isToolData && Labels.isCosmetic(name())) {
-                note = name().equals("graphics") ? note : start();
-                seekToolData(() -> children.add(read(size, true)));
+                Element cosmetic = start();
+                boolean holdsValue = readCosmetic(size, children);
+                note = holdsValue || !cosmetic.name().equals("graphics") ? cosmetic : note;
             } else {
                 children.add(read(size, isToolData));
             }
@@ -175,7 +176,34 @@ final class XmlCursor {
         if (note != null) {
             Labels.requireValueBeside(note, element);
         }
+        for (Element child : children) {
+            if (child.name().equals(Labels.TOOL_DATA) && !Setting.valueOf(child).isEmpty()) {
+                Labels.requireValueBeside(child, element);
+            }
+        }
         return element;
+    }
+
+    /** Reads a part of a cosmetic label, and keeps what counts as a tool's data. Returns whether it holds a value. */
+    private boolean readCosmetic(LimitedTotal size, List<Element> toolData) throws XMLStreamException {
+        String name = name();
+        if (Labels.mayHaveStrayed(name)) {
+            toolData.add(Labels.asToolData(read(size, true)));
+            return false;
+        }
+        if (name.equals(Labels.TOOL_DATA) || Labels.isAnalysis(name) || Labels.isStyle(name)) {
+            seekToolData(() -> toolData.add(read(size, true)));
+            return false;
+        }
+        Element start = start();
+        Labels.refuseIfMisplaced(start);
+        boolean isGraphics = name.equals("graphics");
+        boolean holdsValue = Setting.holdsValue(start) || (isGraphics && start.hasAny(Element.VALUE_HOLDERS));
+        StringBuilder text = new StringBuilder();
+        while (nextChild(isGraphics ? text : null, size)) {
+            holdsValue |= readCosmetic(size, toolData);
+        }
+        return holdsValue || !Element.SPACE.matchesAllOf(text);
     }
 
     /** Moves to the end of the element just entered. At each tool's data in it, the reader takes over for that. */
@@ -194,12 +222,12 @@ final class XmlCursor {
 
     /**
      * Reads the tool's data just entered, which may be too large to keep. Passes on each element of it, with its text and
-     * those children that hold its value, and with the names of the elements around it.
+     * those children that hold its name or value, and with the elements around it.
      */
-    Element scan(List<String> around, BiConsumer<Element, List<String>> visitor) throws XMLStreamException {
+    Element scan(List<Element> around, BiConsumer<Element, List<Element>> visitor) throws XMLStreamException {
         Element start = start();
-        List<String> path =
-                Stream.concat(around.stream(), Stream.of(start.name())).toList();
+        List<Element> path =
+                Stream.concat(around.stream(), Stream.of(start)).toList();
         LimitedTotal size = new LimitedTotal(Limit.XML_NODE);
         StringBuilder text = new StringBuilder();
         List<Element> values = new ArrayList<>();
@@ -208,7 +236,7 @@ final class XmlCursor {
                 skip();
             } else {
                 Element child = scan(path, visitor);
-                if (values.isEmpty() && Setting.holdsValue(child)) {
+                if (Setting.holdsNameOrValue(child) && values.stream().map(Element::name).noneMatch(child.name()::equals)) {
                     values.add(child);
                 }
             }

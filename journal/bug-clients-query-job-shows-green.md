@@ -7,3 +7,4 @@ Case `clients-query-job-shows-green`, found by the tester `clients`, which is a 
 - **Fix:** The result of a query has an `Undecided` entry, so every reader that honours those refuses to pass it. `status` and the page call the job a query, and `result` leaves it out of selections with a note, so that a query does not turn a night red. Judging the model's properties too was rejected: it would cost queries their kept graphs.
 - **Test:** `MisreadJobsTest.aQueryIsNoCheckOfItsModel`, `WebPageTest.aQueryIsNotCountedAsOk`.
 - **Cost:** `query --cluster` of earlier commands is refused, since it cannot be told from their `result --wait`. Query jobs that an earlier release stored stay unmarked: a model may have a property called `query`.
+- **Later:** Their `query` works again: see `bug-judge-released-query-refused.md`.

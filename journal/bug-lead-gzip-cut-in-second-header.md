@@ -6,3 +6,4 @@ A lead from a tester, which is a model. It is real: the test failed before the f
 - **Fix:** Commons Compress reads gzip instead. My first version refused zeros after the last member, which gzip itself accepts; they are now skipped.
 - **Test:** `SavedFilesTest.aGzipFileThatIsCutAnywhereInALaterMemberIsRefused`, `zerosAfterGzipDataMeanNothing`.
 - **Cost:** One more library. Other trailing bytes, and an extra field that breaks RFC 1952, are refused with their cause. A file cut exactly between two members is valid gzip, and cannot be told.
+- **Later:** The library went again: see `bug-lead-gzip-extra-field-refused.md`.

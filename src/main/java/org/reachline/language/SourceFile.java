@@ -18,7 +18,8 @@ record SourceFile(String name, byte[] stored) {
     private static final Pattern XML_START = Pattern.compile("[\\s\\x00\\xEF\\xBB\\xBF\\xFE\\xFF]*<");
 
     /** A comment, an instruction or a start tag. A parser would miss a net whose prologue is damaged. */
-    private static final Pattern MARKUP = Pattern.compile("(?s)<!--.*?(?:-->|\\z)|<\\?(?:xml\\s|.*?(?:\\?>|\\z))|<(?:[\\w.-]++:)?(?<element>[^\\s/>!][^\\s/>]*+)");
+    private static final Pattern MARKUP = Pattern.compile(
+            "(?s)<!--.*?(?:-->|\\z)|<\\?(?:xml\\s|.*?(?:\\?>|\\z))|<(?:[\\w.-]++:)?(?<element>[^\\s/>!][^\\s/>]*+)");
 
     private static final int PROBE_BYTES = 4096;
 
@@ -35,7 +36,12 @@ record SourceFile(String name, byte[] stored) {
         }
         String text = start.toString(StandardCharsets.ISO_8859_1);
         return XML_START.matcher(text).lookingAt()
-                && MARKUP.matcher(text.replace("\0", "")).results().map(markup -> markup.group("element")).filter(Objects::nonNull).limit(1).anyMatch("pnml"::equals);
+                && MARKUP.matcher(text.replace("\0", ""))
+                        .results()
+                        .map(markup -> markup.group("element"))
+                        .filter(Objects::nonNull)
+                        .limit(1)
+                        .anyMatch("pnml"::equals);
     }
 
     boolean isXml() {

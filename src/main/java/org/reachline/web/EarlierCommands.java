@@ -103,9 +103,15 @@ final class EarlierCommands {
                 .filter(open -> open.name().equals(Undecided.OF_QUERY))
                 .map(open -> PropertyResult.failure(open.name(), null, configuration, open.location(), open.message()));
         return new Result.Complete(
-                query.model(), query.job(), query.states(), query.edges(), query.deadlock(), query.configurations(),
+                query.model(),
+                query.job(),
+                query.states(),
+                query.edges(),
+                query.deadlock(),
+                query.configurations(),
                 Stream.concat(unjudged, query.properties().stream()).toList(),
-                query.warnings(), query.work());
+                query.warnings(),
+                query.work());
     }
 
     /** One job must not make them lose a whole list, so it gains a verdict that they show as a finding. */

@@ -140,7 +140,8 @@ final class Failover implements AutoCloseable {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
-        if (isProxyFailure(response.statusCode()) && !Replies.Problem.in(response).equals(ApiErrors.INTERNAL)) {
+        if (isProxyFailure(response.statusCode())
+                && !Replies.Problem.in(response).equals(ApiErrors.INTERNAL)) {
             throw new IOException("its proxy answers " + response.statusCode());
         }
         if (response.statusCode() == UNAVAILABLE) {

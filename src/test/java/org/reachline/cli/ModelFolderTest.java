@@ -56,9 +56,7 @@ class ModelFolderTest {
         Run run = Run.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
                 .expect(1);
 
-        assertThat(run.results())
-                .map(result -> Path.of(result.model()))
-                .containsExactly(night.resolve("net.xml"));
+        assertThat(run.results()).map(result -> Path.of(result.model())).containsExactly(night.resolve("net.xml"));
         assertThat(run.err()).contains("2 other files");
     }
 }

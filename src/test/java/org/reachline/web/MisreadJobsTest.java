@@ -112,7 +112,8 @@ class MisreadJobsTest {
         Result.Complete stored = (Result.Complete) jobs.results.get("asked");
 
         assertThat(watchAsEarlierCommand("asked", 500)).isInstanceOfSatisfying(Result.Complete.class, result -> {
-            assertThat(result.properties().getLast()).isEqualTo(stored.properties().getLast());
+            assertThat(result.properties().getLast())
+                    .isEqualTo(stored.properties().getLast());
             assertThat(result.failedProperties()).map(PropertyResult::name).containsExactly(Undecided.OF_QUERY);
         });
         assertThat(watchAsEarlierCommand("asked", 0).status()).isEqualTo(Status.REFUSED);
@@ -122,7 +123,8 @@ class MisreadJobsTest {
         byte[] watch = Cbor.write(new BulkMessages.Watch(List.of(job), waitMillis, false));
         HttpResponse<byte[]> reply =
                 send(request(BulkMessages.UPDATES).POST(HttpRequest.BodyPublishers.ofByteArray(watch)));
-        return ClusterClient.decode(Cbor.read(reply.body(), JobUpdates.class).ended().get(job));
+        return ClusterClient.decode(
+                Cbor.read(reply.body(), JobUpdates.class).ended().get(job));
     }
 
     private void add(String job, Sources sources) {

@@ -103,9 +103,7 @@ enum Extension {
         return switch (this) {
             case WEIGHT ->
                 use.value().matches("1(\\.0*)?")
-                        || (use.key().equals("weight")
-                                && use.path().contains("transition")
-                                && use.isAboutNode());
+                        || (use.key().equals("weight") && use.path().contains("transition") && use.isAboutNode());
             case READ_ARC -> use.key().equals("readonly") && !use.isAboutArc();
             default -> false;
         };

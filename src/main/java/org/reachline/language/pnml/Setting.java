@@ -22,12 +22,28 @@ import java.util.stream.Stream;
 record Setting(String key, String value, String path, String tool) {
     private static final CharMatcher LETTERS = CharMatcher.inRange('a', 'z');
     private static final Set<String> VALUE_HOLDERS = Set.of("text", "value");
-    private static final Set<String> PAIRS = Set.of("property", "prop", "attribute", "attr", "param", "parameter", "entry", "data", "option", "setting", "field", "item", "pair", "meta", "tag");
+    private static final Set<String> PAIRS = Set.of(
+            "property",
+            "prop",
+            "attribute",
+            "attr",
+            "param",
+            "parameter",
+            "entry",
+            "data",
+            "option",
+            "setting",
+            "field",
+            "item",
+            "pair",
+            "meta",
+            "tag");
     private static final List<String> NAME_HOLDERS = List.of("key", "name");
     private static final Set<String> ARC_ENDS = Set.of("from", "to", "source", "target", "place");
     private static final Set<String> REFERENCES = Set.of("ref", "idref", "transition", "arc");
     private static final Pattern NODE = Pattern.compile("(place|transition)s?/");
-    private static final Pattern ARC = Pattern.compile("(arc|edge|input|output|pre|post|preset|postset|consume|produce|place|transition)s?/");
+    private static final Pattern ARC =
+            Pattern.compile("(arc|edge|input|output|pre|post|preset|postset|consume|produce|place|transition)s?/");
 
     /** Returns the settings of a node and of its labels, but for the named attributes of the node itself. */
     static List<Setting> of(Element node, Set<String> exceptAttributes) {

@@ -226,8 +226,7 @@ final class XmlCursor {
      */
     Element scan(List<Element> around, BiConsumer<Element, List<Element>> visitor) throws XMLStreamException {
         Element start = start();
-        List<Element> path =
-                Stream.concat(around.stream(), Stream.of(start)).toList();
+        List<Element> path = Stream.concat(around.stream(), Stream.of(start)).toList();
         LimitedTotal size = new LimitedTotal(Limit.XML_NODE);
         StringBuilder text = new StringBuilder();
         List<Element> values = new ArrayList<>();
@@ -236,7 +235,8 @@ final class XmlCursor {
                 skip();
             } else {
                 Element child = scan(path, visitor);
-                if (Setting.holdsNameOrValue(child) && values.stream().map(Element::name).noneMatch(child.name()::equals)) {
+                if (Setting.holdsNameOrValue(child)
+                        && values.stream().map(Element::name).noneMatch(child.name()::equals)) {
                     values.add(child);
                 }
             }

@@ -1,8 +1,9 @@
 package org.reachline.check;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
 import org.reachline.language.text.DependencyOrder;
@@ -33,10 +34,12 @@ public record EndSearch(Interpreter interpreter, IntPredicate isEnd, SearchBudge
 
     /** A deadlock that is not planned leads to itself, so that every path that ends badly is a cycle. */
     private List<State> successors(State state) {
-        List<State> targets = interpreter.within(budget).edges(state).stream()
-                .map(Edge::target)
-                .toList();
-        targets.forEach(this::hold);
-        return targets.isEmpty() && !isEnd.test(state.configuration()) ? List.of(state) : targets;
+        Set<State> targets = new LinkedHashSet<>();
+        interpreter.within(budget).forEachEdge(state, edge -> {
+            if (targets.add(edge.target())) {
+                hold(edge.target());
+            }
+        });
+        return targets.isEmpty() && !isEnd.test(state.configuration()) ? List.of(state) : List.copyOf(targets);
     }
 }

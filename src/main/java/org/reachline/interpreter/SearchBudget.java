@@ -22,6 +22,11 @@ public final class SearchBudget {
         return workLeft;
     }
 
+    /** Allows this much work from now on, whatever was left. */
+    public void renew(long work) {
+        workLeft = work;
+    }
+
     /** Pays for one edge of a net, or one try at a step. Throws {@link NoVerdictException} once the work is spent. */
     void spendOnEdge(Configuration net) {
         spend(EDGE_WORK + net.places().size() + net.transitions().size());

@@ -37,6 +37,7 @@ public final class StandstillSearch {
     private final Map<State, State> onward = new HashMap<>();
 
     private long knownBytes;
+    private long workOfASearch = WORK_OF_A_SEARCH;
 
     public StandstillSearch(Model model, Interpreter interpreter) {
         this.model = model;
@@ -52,6 +53,11 @@ public final class StandstillSearch {
         return new NoVerdictException(
                 NoVerdictException.Reason.TOO_MANY_PATHS,
                 "too many states have only switches and anytime steps to judge no_standstill");
+    }
+
+    /** Lets no later search cost more than this much of a {@link SearchBudget}. */
+    public void limitWork(long work) {
+        workOfASearch = Math.min(WORK_OF_A_SEARCH, work);
     }
 
     /** Whether a state is no deadlock, and yet the line never moves by itself again. */
@@ -87,7 +93,7 @@ public final class StandstillSearch {
 
     /** Settles most standstills without looking at any wait, however long the timers are. False if it cannot tell. */
     private boolean isBlockedInEveryMode(State start) {
-        SearchBudget budget = new SearchBudget(WORK_OF_A_SEARCH);
+        SearchBudget budget = new SearchBudget(workOfASearch);
         Set<Prospect> seen = new HashSet<>(List.of(new Prospect(start, new BitSet())));
         Queue<Prospect> pending = new ArrayDeque<>(seen);
         while (!pending.isEmpty()) {
@@ -118,7 +124,7 @@ public final class StandstillSearch {
 
     /** Searches breadth first. Only states that do not move by themselves are expanded. */
     private boolean findsMovement(State start) {
-        SearchBudget budget = new SearchBudget(WORK_OF_A_SEARCH);
+        SearchBudget budget = new SearchBudget(workOfASearch);
         Map<State, @Nullable State> parents = new HashMap<>();
         parents.put(start, null);
         Queue<State> pending = new ArrayDeque<>(List.of(start));

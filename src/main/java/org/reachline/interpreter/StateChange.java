@@ -9,11 +9,11 @@ import org.reachline.model.State;
  *
  * @param cells each such place, its tokens and its clock; never changed
  */
-record StateChange(LongArrayList cells) {
+public record StateChange(LongArrayList cells) {
     private static final int CELLS_OF_A_PLACE = 3;
     private static final int BYTES_IN_A_MAP = 128;
 
-    static StateChange between(State base, State state) {
+    public static StateChange between(State base, State state) {
         LongArrayList cells = new LongArrayList();
         for (int place = 0; place < base.marking().length; place++) {
             if (state.marking()[place] != base.marking()[place] || state.clocks()[place] != base.clocks()[place]) {
@@ -26,7 +26,7 @@ record StateChange(LongArrayList cells) {
         return new StateChange(cells);
     }
 
-    State appliedTo(State base) {
+    public State appliedTo(State base) {
         int[] marking = base.marking().clone();
         long[] clocks = base.clocks().clone();
         for (int at = 0; at < cells.size(); at += CELLS_OF_A_PLACE) {
@@ -37,7 +37,7 @@ record StateChange(LongArrayList cells) {
         return new State(base.configuration(), marking, clocks);
     }
 
-    long heapBytes() {
+    public long heapBytes() {
         return BYTES_IN_A_MAP + (long) Long.BYTES * cells.size();
     }
 }

@@ -71,12 +71,17 @@ public final class TimeLockSearch {
                 interpreter,
                 state -> passing.contains(state) || !isFrozen(state),
                 seen -> seen == STATES_BEFORE_CONES && hasFrozenCone(start));
-        long room = REMEMBERED_BYTES / State.heapBytes(start.marking().length) - passing.size();
-        way.stream()
-                .flatMap(List::stream)
-                .limit(Math.max(0, room))
-                .forEach(change -> passing.add(change.appliedTo(start)));
+        way.ifPresent(changes -> remember(start, changes.reversed()));
         return way.isEmpty();
+    }
+
+    /** Of a way that does not fit it keeps the beginning, which is likely to be asked about next. */
+    private void remember(State start, List<StateChange> way) {
+        long room = REMEMBERED_BYTES / State.heapBytes(start.marking().length);
+        if (!way.isEmpty() && passing.size() + way.size() > room) {
+            passing.clear();
+        }
+        way.stream().limit(room).forEach(change -> passing.add(change.appliedTo(start)));
     }
 
     /** Whether a loop stops time from a frozen state on, whatever the rest of the net does. False if it cannot tell. */

@@ -32,8 +32,7 @@ public final class InterpretedSets implements ReachableSets {
     private static final int BYTES_OF_AN_ARC = 100;
 
     private final Interpreter interpreter;
-    private final List<State> states = new ArrayList<>();
-    private final Map<State, Integer> numbers = new HashMap<>();
+    private final ListedStates states;
     private final List<List<Arc>> leaving = new ArrayList<>();
     private final List<List<Arc>> entering = new ArrayList<>();
     private final Map<Integer, BitSet> sets = new HashMap<>();
@@ -43,41 +42,40 @@ public final class InterpretedSets implements ReachableSets {
 
     /** Lists all that is reachable from a state. */
     public InterpretedSets(Interpreter interpreter, State start) {
-        this(interpreter, start, new SearchBudget(Long.MAX_VALUE));
+        this(interpreter, start, new SearchBudget(Long.MAX_VALUE), new SearchBudget(Long.MAX_VALUE));
     }
 
-    /** Each byte that it holds costs a unit of the budget, beside the interpreter's work. */
-    InterpretedSets(Interpreter plain, State start, SearchBudget budget) {
+    /** One budget pays for the interpreter's work, and the other for each byte that is held. */
+    InterpretedSets(Interpreter plain, State start, SearchBudget work, SearchBudget bytes) {
         interpreter = plain;
+        states = new ListedStates(bytes);
         number(start);
         for (int next = 0; next < states.size(); next++) {
             int source = next;
             State state = states.get(source);
             Consumer<Edge> list = edge -> {
-                boolean isNew = !lists(edge.target());
-                budget.spend(
-                        BYTES_OF_AN_ARC + (isNew ? State.heapBytes(edge.target().marking().length) : 0));
+                bytes.spend(BYTES_OF_AN_ARC);
                 Arc arc = new Arc(source, edge.move(), number(edge.target()));
                 leaving.get(source).add(arc);
                 entering.get(arc.target).add(arc);
             };
-            plain.within(budget).forEachEdge(state, list);
+            plain.within(work).forEachEdge(state, list);
             plain.lateSwitches(state).forEach(list);
         }
         sets.put(ALL, where(_ -> true));
     }
 
     boolean lists(State state) {
-        return numbers.containsKey(state);
+        return states.contains(state);
     }
 
     private int number(State state) {
-        return numbers.computeIfAbsent(state, _ -> {
-            states.add(state);
+        int number = states.add(state);
+        if (number == leaving.size()) {
             leaving.add(new ArrayList<>());
             entering.add(new ArrayList<>());
-            return states.size() - 1;
-        });
+        }
+        return number;
     }
 
     @Override
@@ -236,11 +234,11 @@ public final class InterpretedSets implements ReachableSets {
     }
 
     private int configuration(int state) {
-        return states.get(state).configuration();
+        return states.configuration(state);
     }
 
     private int known(State state) {
-        return requireNonNull(numbers.get(state));
+        return states.numberOf(state);
     }
 
     private boolean has(int set, int state) {

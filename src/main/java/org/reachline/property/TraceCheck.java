@@ -52,7 +52,7 @@ public final class TraceCheck {
         last = moves.size();
     }
 
-    /** Returns why the trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}. */
+    /** Returns why the trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}, and in half of the heap. */
     public @Nullable String fault(long work) {
         State end = walk(last, (_, _) -> {});
         if (end == null) {
@@ -61,7 +61,7 @@ public final class TraceCheck {
         if (loop != Verdict.Trace.NO_LOOP && (loop < 0 || loop >= last || !end.equals(walk(loop, (_, _) -> {})))) {
             return "the last state is not the one from which the loop begins";
         }
-        if (work > 0 && !list(interpreter.initial(), work / 2) && !list(end, work / 2)) {
+        if (work > 0 && Stream.of(interpreter.initial(), end).distinct().noneMatch(start -> list(start, work / 2))) {
             future = NoVerdictException.unlessOverBudget(
                             () -> new FutureBound(interpreter.model(), end, new SearchBudget(work)))
                     .orElse(null);
@@ -91,7 +91,11 @@ public final class TraceCheck {
 
     private boolean list(State start, long work) {
         try {
-            InterpretedSets sets = new InterpretedSets(interpreter, start, new SearchBudget(work));
+            InterpretedSets sets = new InterpretedSets(
+                    interpreter,
+                    start,
+                    new SearchBudget(work),
+                    new SearchBudget(Runtime.getRuntime().maxMemory() / 2));
             listed = sets;
             algebra = new SetAlgebra(sets, new AtomicInteger()::incrementAndGet);
             return true;

@@ -3,6 +3,8 @@ package org.reachline.property;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ModelReader;
@@ -34,8 +36,28 @@ final class TraceCheckTest {
         assertThat(emptyTraceOf("AG ctl.idle").fault(0)).contains("does not show");
     }
 
+    @Test
+    void theMemoryOfAListingIsNotTakenFromItsWork() {
+        String valves = IntStream.range(0, 300)
+                .mapToObj("instance v%d : Valve "::formatted)
+                .collect(Collectors.joining());
+        TraceCheck check = emptyTraceOf("""
+                module M { place x = 1000, y, odd
+                  transition f : x -> y  transition never : 1000 * y + x -> odd }
+                module Valve { place idle = 1 }
+                configuration A { instance m : M %s }
+                """.formatted(valves), "EF m.odd");
+
+        assertThat(check.fault(2_000_000)).isNull();
+        assertThat(check.isConfirmed()).isTrue();
+    }
+
     private static TraceCheck emptyTraceOf(String property) {
-        ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER + "property p : " + property));
+        return emptyTraceOf(Models.PUSHER, property);
+    }
+
+    private static TraceCheck emptyTraceOf(String model, String property) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(model + "property p : " + property));
         return new TraceCheck(
                 new Interpreter(parsed.model()),
                 parsed.properties().getFirst().claim(),

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.check.Undecided;
+import org.reachline.concurrent.Interruption;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.language.text.FindingRules;
@@ -47,7 +48,7 @@ final class Conclusion {
     private final List<Doubt> doubts = new ArrayList<>();
     private final @Nullable DroppedClaims dropped;
 
-    /** The answers cover the model's graph. */
+    /** The answers cover the model's graph. An interruption ends its searches, and leaves their questions in doubt. */
     Conclusion(ParsedModel parsed, BuiltInProperties properties, Agenda agenda, List<PartAnswer> answers) {
         this.parsed = parsed;
         this.properties = properties;
@@ -79,9 +80,13 @@ final class Conclusion {
                     && !rules.allows(
                             Allowance.ZERO_TIME_CYCLE,
                             parsed.model().configurations().get(index).name())
-                    && ZeroTimeCycles.dependOnStates(parsed.model(), index, share)) {
-                sample.cycleIn(index).ifPresent(cycle -> sampledCycles.put(index, cycle));
-                if (rules.denied().contains(Allowance.ZERO_TIME_CYCLE) && !sample.settles(index)) {
+                    && Interruption.shielded(() -> ZeroTimeCycles.dependOnStates(parsed.model(), index, share))) {
+                boolean settled = Interruption.unlessInterrupted(() -> {
+                            sample.cycleIn(index).ifPresent(cycle -> sampledCycles.put(index, cycle));
+                            return sample.settles(index);
+                        })
+                        .orElse(false);
+                if (rules.denied().contains(Allowance.ZERO_TIME_CYCLE) && !settled) {
                     doubts.add(new Doubt(Allowance.ZERO_TIME_CYCLE, index));
                 }
             }

@@ -70,7 +70,7 @@ final class DroppedClaims {
         return reaches.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new FollowUps.Question(
-                        ModelPart.asking(model, new KeepGroups(model, true), model.initial(), List.of()),
+                        () -> ModelPart.asking(model, new KeepGroups(model, true), model.initial(), List.of()),
                         answer -> reaches.forEach((index, reach) -> verdicts.set(index, judge(reach, answer))),
                         _ -> {}));
     }

@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -32,7 +34,16 @@ final class FollowUps {
     private volatile Work work = Work.NONE;
 
     /** A task, and who hears of its answer or of why there is none. One of the two is called, once. */
-    record Question(ModelPart part, Consumer<PartAnswer> answered, Consumer<String> unanswered) {}
+    record Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
+        Question {
+            cut = Suppliers.memoize(cut::get);
+        }
+
+        /** It is cut when it is first needed, which can be interrupted. */
+        ModelPart part() {
+            return cut.get();
+        }
+    }
 
     /** {@code steps} runs an event as a step of the job. */
     FollowUps(List<Question> questions, TaskRunner runner, CheckOptions options, Executor steps) {
@@ -45,9 +56,9 @@ final class FollowUps {
     /** Starts the tasks that have room, and returns whether all have ended. */
     boolean advance() {
         while (!waiting.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
-            Question question = waiting.remove();
+            Question question = waiting.element();
             TaskRun run = runner.start(question.part().canonical().bytes(), options);
-            underWay.put(run, question);
+            underWay.put(run, waiting.remove());
             run.confirm();
             var _ = run.answer().whenComplete((answer, failure) -> steps.execute(() -> end(run, answer, failure)));
         }

@@ -160,9 +160,21 @@ final class JobDriver implements Job {
                 .thenAccept(late -> {
                     if (late) {
                         overdue = Interruption.after(GRACE);
-                        endBy(() -> giveUp(error, millis / TIME_LIMIT_PER_TRACING));
+                        endBy(() -> {
+                            Interruption.untilInterrupted(this::concludeIfCounted);
+                            if (!result.isDone()) {
+                                giveUp(error, millis / TIME_LIMIT_PER_TRACING);
+                            }
+                        });
                     }
                 });
+    }
+
+    /** The last answer may have been taken in without a plan, if it waited behind a long step. */
+    private void concludeIfCounted() {
+        if (followUps == null && !givingUp && agenda.plan().stream().noneMatch(Agenda.Item::needed)) {
+            proceed();
+        }
     }
 
     private void endBy(Runnable ending) {

@@ -94,7 +94,7 @@ final class OpenFaults {
             return Optional.empty();
         }
         return Optional.of(new FollowUps.Question(
-                ModelPart.asking(
+                () -> ModelPart.asking(
                         model, groups, entry, asked.stream().map(this::claim).toList()),
                 answer -> Streams.forEachPair(
                         asked.stream(), answer.verdicts().stream(), (doubt, verdict) -> take(doubt, entry, verdict)),

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.check.EndSearch;
+import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.SearchBudget;
 import org.reachline.interpreter.StandstillSearch;
@@ -35,7 +37,7 @@ import org.reachline.task.Witness;
  *
  * <p>Engines know nothing of planned ends, and show one standstill in a configuration. If that one is planned, another
  * may hide behind it. The formulas of {@link IdleMoves} usually rule that out, or lead to it. Otherwise the model is
- * searched state by state, which settles only a small one.
+ * searched state by state, which settles only a small one. An interruption leaves open what it has not settled.
  */
 final class PlannedEnds {
     private final Model model;
@@ -88,7 +90,10 @@ final class PlannedEnds {
         if (!isJudged(configuration)) {
             return Optional.empty();
         }
-        return mayEnd.contains(configuration) ? judged.computeIfAbsent(witness, this::judge) : Optional.of(witness);
+        return mayEnd.contains(configuration)
+                ? Interruption.unlessInterrupted(() -> judged.computeIfAbsent(witness, this::judge))
+                        .orElse(Optional.empty())
+                : Optional.of(witness);
     }
 
     /** Whether every standstill in a configuration is a finding. */
@@ -169,7 +174,7 @@ final class PlannedEnds {
                 return open.isEmpty();
             });
             open.clear();
-        } catch (NoVerdictException _) {
+        } catch (NoVerdictException | CancellationException _) {
             // What was found until then still holds.
         }
         return found;

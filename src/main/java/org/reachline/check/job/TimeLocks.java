@@ -13,6 +13,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.reachline.canonical.CanonicalTask;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Model;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
@@ -50,7 +51,9 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
             Set<Integer> open = answer.shares().entrySet().stream()
                     .filter(share -> !answer.knowsTimeLocks()
                             && properties.seeksTimeLock(share.getKey())
-                            && TimeLockProof.fails(model, share.getKey(), share.getValue()))
+                            && Interruption.unlessInterrupted(
+                                            () -> TimeLockProof.fails(model, share.getKey(), share.getValue()))
+                                    .orElse(true))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toCollection(HashSet::new));
             if (answer.knowsTimeLocks()) {
@@ -59,7 +62,8 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                                 properties.seeksTimeLock(witness.goal().configuration()))
                         .forEach(witnesses::add);
             } else if (!open.isEmpty()) {
-                TimeLockSample sample = sample(answer);
+                TimeLockSample sample = Interruption.unlessInterrupted(() -> sample(answer))
+                        .orElse(new TimeLockSample(List.of(), false));
                 for (Witness witness :
                         answer.part().lift(sample.witnesses(), traces::admit).witnesses()) {
                     if (open.remove(witness.goal().configuration())) {

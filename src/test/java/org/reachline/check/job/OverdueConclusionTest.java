@@ -57,7 +57,8 @@ final class OverdueConclusionTest {
         Agenda agenda = new Agenda(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
         ModelPart part = agenda.cut(agenda.plan().getFirst().entries());
         ScriptedRunner runner = new ScriptedRunner(0);
-        var answer = runner.start(part.canonical().bytes(), CheckOptions.DEFAULT).answer();
+        var answer =
+                runner.start(part.canonical().bytes(), CheckOptions.DEFAULT).answer();
         runner.answerAll(_ -> true);
         agenda.answered(part, answer.resultNow());
         List<PartAnswer> answers = agenda.cover().orElseThrow();

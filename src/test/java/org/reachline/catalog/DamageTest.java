@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 
 /** Damage costs only what lies behind it, and never in silence. */
@@ -146,6 +148,22 @@ class DamageTest {
             group.stop("a");
             group.start("a");
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a log is of no use without its snapshot", withExceptions = AssertionError.class)
+    void theOnlyMemberIsRecoveredWithTheWritesBehindItsDamagedSnapshot() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "in the log");
+            group.stop("a");
+            TestGroup.flipByte(CopyFiles.named(group, "a", "/snapshots/"), 10);
+            group.start("a");
+            awaitTrue(() -> !Census.take(group.network.join("observer"), group.peers()).replies().isEmpty());
+
+            assertThatCode(() -> group.admin().recover(List.of(), false)).doesNotThrowAnyException();
+
+            assertThat(group.get("job")).isEqualTo("in the log");
         }
     }
 

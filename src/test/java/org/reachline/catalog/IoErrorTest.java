@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
@@ -13,11 +14,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.store.Folders;
@@ -113,9 +117,7 @@ class IoErrorTest {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
-            Path obstacle = CopyFiles.named(group, "c", "/raft-meta").resolveSibling("raft-meta.conf");
-            Files.deleteIfExists(obstacle);
-            Files.createDirectories(obstacle.resolve("cannot-be-deleted"));
+            Path obstacle = preventWrites(group, "c");
             group.start(group.names);
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(await(() -> group.standing("c")).admitted()).isFalse();
@@ -150,6 +152,49 @@ class IoErrorTest {
             group.start("a");
             assertThat(group.get("job")).isEqualTo("kept");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the others cannot tell that the entry was never acknowledged", withExceptions = AssertionError.class)
+    void aMemberThatCannotWriteAndAloneHoldsTheLastEntryStallsNobody() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            String full = stopWithAnEntryOnlyOnTheLeader(group);
+            preventWrites(group, full);
+
+            group.start(group.names);
+            group.names.forEach(name -> await(() -> group.standing(name)));
+            LockSupport.parkNanos(Duration.ofSeconds(4).toNanos());
+
+            assertThat(group.leads()).isNotEmpty();
+        }
+    }
+
+    /** Returns that leader. One that steps down before it has written the entry costs another try. */
+    private static String stopWithAnEntryOnlyOnTheLeader(TestGroup group) throws IOException {
+        String text = "never acknowledged";
+        while (true) {
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            group.except(leader).forEach(group.network::leave);
+            group.member(leader)
+                    .lead()
+                    .ifPresent(lead -> TestGroup.succeeds(lead.write(Map.of("job", text.getBytes(UTF_8)), Set.of())));
+            group.stop(group.names);
+            for (Path file : group.files(leader)) {
+                if (Files.readString(file, ISO_8859_1).contains(text)) {
+                    return leader;
+                }
+            }
+            group.start(group.names);
+        }
+    }
+
+    /** Returns the obstacle that fails each start of a stopped member, as a full disk does. */
+    private static Path preventWrites(TestGroup group, String member) throws IOException {
+        Path obstacle = CopyFiles.named(group, member, "/raft-meta").resolveSibling("raft-meta.conf");
+        Files.deleteIfExists(obstacle);
+        Files.createDirectories(obstacle.resolve("cannot-be-deleted"));
+        return obstacle;
     }
 
     /** A folder opens like a file, and every read of it fails. */

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +138,44 @@ class OutputFilesTest {
         }
 
         assertThat(traces.toFile().list()).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the file is replaced only once the command line is parsed", withExceptions = AssertionError.class)
+    void aUsageErrorLeavesNoEarlierJUnitFile() throws IOException {
+        String green = "<testsuites errors='0'/>";
+        Path junit = write("junit.xml", green);
+
+        local("check", "--junit", junit, "--no-such-option", write("m.tnces", Models.PUSHER)).expect(2);
+
+        assertThat(Files.exists(junit) ? Files.readString(junit) : "").isNotEqualTo(green);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the limit holds only for the check", withExceptions = AssertionError.class)
+    void anExportThatIsStillWritingAtItsTimeLimitEnds() throws Exception {
+        Path model = write("m.tnces", """
+                module Counter { place left = 39, done  transition count : left -> done }
+                configuration C { instance a : Counter  instance b : Counter  instance c : Counter }
+                """);
+        Path pipe = folder.resolve("graph.aut");
+        Run.launch(folder, "mkfifo", pipe).expect(0);
+
+        // If the check itself meets the limit, nothing is written, and it gets twice the time.
+        for (int seconds = 2; ; seconds *= 2) {
+            String limit = "--time-limit=" + seconds;
+            FutureTask<Run> export = new FutureTask<>(() -> local("export", model, "-o", pipe, limit));
+            Thread.ofPlatform().start(export);
+            try (InputStream graph = Files.newInputStream(pipe)) {
+                if (graph.read() >= 0) {
+                    Thread.sleep(Duration.ofSeconds(seconds + 1));
+                    graph.transferTo(OutputStream.nullOutputStream());
+                    export.get().expect(3);
+                    return;
+                }
+            }
+            export.get();
+        }
     }
 
     private Run local(Object... command) {

@@ -2,6 +2,8 @@ package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Source;
+import org.reachline.check.Status;
 import org.reachline.check.local.LocalChecker;
 import org.reachline.compose.Composer;
 import org.reachline.concurrent.Interruption;
@@ -268,6 +271,42 @@ final class ConclusionTest {
         assertThat(result.properties().getLast().value()).isEqualTo(5);
     }
 
+    @Test
+    @ExpectedToFail(value = "the longest time also stands for all that were cut to it", withExceptions = AssertionError.class)
+    void aResponseOfJustTheLongestTimeIsExact() {
+        String text = KILN.replace("1500000003", "1294967291") + "property whole : k.heat leads to k.busy";
+
+        Result.Complete result = check(text, EXPLORING);
+
+        assertThat(result.undecidedNames()).isEmpty();
+        assertThat(result.properties().getLast().value()).isEqualTo(4_294_967_294L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a time that was cut leaves its property undecided, whatever the bound", withExceptions = AssertionError.class)
+    void aResponseThatIsTooLongToHoldMissesAShortBound() {
+        String text = """
+                module Kiln { place heat = 1, soak, cool, done
+                  transition t : heat[2000000000, inf] -> soak
+                  transition u : soak[2000000000, inf] -> cool
+                  transition v : cool[2000000000, inf] -> done
+                  transition w : done[2000000000, inf] -> heat }
+                configuration C { instance k : Kiln }
+                property whole : k.heat leads to k.done within 5
+                """;
+
+        assertThat(failing(check(text, EXPLORING))).containsExactly("whole");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the store does not tell whether it took a value", withExceptions = AssertionError.class)
+    void aCheckThatCouldNotKeepItsGraphIsNotComplete() throws IOException {
+        CheckOptions keeping = new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+        Files.createFile(data.resolve("store"));
+
+        assertThat(result(Models.PUSHER, keeping, 1 << 28).status()).isNotEqualTo(Status.COMPLETE);
+    }
+
     private static List<String> failing(Result result) {
         return Findings.of(result).stream().map(Finding::name).toList();
     }
@@ -283,8 +322,12 @@ final class ConclusionTest {
     }
 
     private Result.Complete check(String text, CheckOptions options, long memoryBytes) {
+        return (Result.Complete) result(text, options, memoryBytes);
+    }
+
+    private Result result(String text, CheckOptions options, long memoryBytes) {
         try (LocalChecker checker = new LocalChecker(data, 1, memoryBytes)) {
-            return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
+            return checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
                     .result()
                     .join();
         }

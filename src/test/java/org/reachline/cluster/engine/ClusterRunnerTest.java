@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -72,9 +73,30 @@ final class ClusterRunnerTest {
         assertThat(run.answer()).isCompleted();
     }
 
+    @Test
+    @ExpectedToFail(value = "a run is named by the options that can end it early", withExceptions = AssertionError.class)
+    void jobsShareARunWhateverTheirLimitsOfStates() {
+        assertSharesARun(2_000, false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a run is named by the options that can end it early", withExceptions = AssertionError.class)
+    void jobsShareARunWhetherOrNotTheyFailFast() {
+        assertSharesARun(1_000, true);
+    }
+
+    private void assertSharesARun(long maxStates, boolean failFast) {
+        start(5_000, false);
+        start(new CheckOptions(true, CheckOptions.Method.AUTO, 0, maxStates, failFast, 5_000));
+
+        assertThat(runs).containsExactly(runs.getFirst(), runs.getFirst());
+    }
+
     private TaskRun start(long checkpointMillis, boolean keepGraph) {
-        CheckOptions options =
-                new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, checkpointMillis, 0, keepGraph);
+        return start(new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, checkpointMillis, 0, keepGraph));
+    }
+
+    private TaskRun start(CheckOptions options) {
         return new ClusterRunner("job", leader, planner, Runnable::run).start(task, options);
     }
 

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -49,9 +50,13 @@ class NodeExplorerTest {
     }
 
     private NodeExplorer node(String name) {
+        return node(MemoryNetwork.peer(name));
+    }
+
+    private NodeExplorer node(Peer peer) {
         return nodes.computeIfAbsent(
-                name,
-                _ -> new NodeExplorer(network.join(name), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
+                peer.name(),
+                name -> new NodeExplorer(network.join(peer), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
     }
 
     private Exploration start(long attempt, String... names) {
@@ -175,5 +180,21 @@ class NodeExplorerTest {
         Exploration later = start(2, "a");
         assertThatThrownBy(() -> start(1, "a")).isInstanceOf(InterruptedAttemptException.class);
         Grids.assertExplored(later.outcome().join(), 6, 12);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lost node on another machine is preferred to a live one on the same", withExceptions = AssertionError.class)
+    void aSearchSavesCheckpointsOnceOnlyItsOwnMachineIsLeft() {
+        Peer self = MemoryNetwork.peer("a");
+        Peer neighbour = new Peer("e", self.host(), self.port(), self.machine());
+        node(neighbour);
+        node(self).useStandIns(List.of(self, neighbour));
+        Exploration exploration = start(1, List.of(MemoryNetwork.peer("lost")), "a");
+        awaitSomeStates(exploration);
+
+        exploration.suspend();
+
+        assertThatThrownBy(exploration.outcome()::join).hasCauseInstanceOf(InterruptedAttemptException.class);
+        assertThat(committed).hasSize(1);
     }
 }

@@ -1,0 +1,38 @@
+package org.reachline.explore.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.explore.group.Environment;
+import org.reachline.explore.group.Session;
+import org.reachline.explore.message.Plan;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Progress;
+import org.reachline.testing.MemoryNetwork;
+
+final class SpillPolicyTest {
+    @Test
+    void aSearchThatGrowsSlowlyGoesToDisk() {
+        assertThat(goesToDisk(1_000_000, 100_000)).isTrue();
+    }
+
+    /** Taking three of 240 tokens is as wide as this, and ends at 2,304,201 states, which the disk would hold. */
+    @Test
+    @ExpectedToFail(
+            value = "a search that still grows fast is taken to be too large for any disk",
+            withExceptions = AssertionError.class)
+    void aSearchWithAVeryWideFrontierGoesToDisk() {
+        assertThat(goesToDisk(1_000_000, 980_000)).isTrue();
+    }
+
+    private static boolean goesToDisk(long states, long frontier) {
+        MemoryPool memory = new MemoryPool(64 << 20);
+        Environment onlyMemory = Reflection.newProxy(Environment.class, (_, _, _) -> memory);
+        Plan plan = new Plan(new byte[0], MemoryNetwork.peer("a"), List.of());
+        return new SpillPolicy(new Session(onlyMemory, "run", 1, plan, _ -> {}), () -> true)
+                .ranOutOfMemory(new Progress(states, frontier, Progress.Phase.SEARCHING, 0, 1, 0));
+    }
+}

@@ -159,7 +159,9 @@ class DamageTest {
             group.stop("a");
             TestGroup.flipByte(CopyFiles.named(group, "a", "/snapshots/"), 10);
             group.start("a");
-            awaitTrue(() -> !Census.take(group.network.join("observer"), group.peers()).replies().isEmpty());
+            awaitTrue(() -> !Census.take(group.network.join("observer"), group.peers())
+                    .replies()
+                    .isEmpty());
 
             assertThatCode(() -> group.admin().recover(List.of(), false)).doesNotThrowAnyException();
 

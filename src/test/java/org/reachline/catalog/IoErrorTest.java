@@ -155,7 +155,9 @@ class IoErrorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the others cannot tell that the entry was never acknowledged", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the others cannot tell that the entry was never acknowledged",
+            withExceptions = AssertionError.class)
     void aMemberThatCannotWriteAndAloneHoldsTheLastEntryStallsNobody() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             String full = stopWithAnEntryOnlyOnTheLeader(group);

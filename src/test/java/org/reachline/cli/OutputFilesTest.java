@@ -141,12 +141,15 @@ class OutputFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the file is replaced only once the command line is parsed", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the file is replaced only once the command line is parsed",
+            withExceptions = AssertionError.class)
     void aUsageErrorLeavesNoEarlierJUnitFile() throws IOException {
         String green = "<testsuites errors='0'/>";
         Path junit = write("junit.xml", green);
 
-        local("check", "--junit", junit, "--no-such-option", write("m.tnces", Models.PUSHER)).expect(2);
+        local("check", "--junit", junit, "--no-such-option", write("m.tnces", Models.PUSHER))
+                .expect(2);
 
         assertThat(Files.exists(junit) ? Files.readString(junit) : "").isNotEqualTo(green);
     }

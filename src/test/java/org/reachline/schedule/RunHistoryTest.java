@@ -25,7 +25,9 @@ class RunHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "processor time counts as progress, since long work shows nothing else", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "processor time counts as progress, since long work shows nothing else",
+            withExceptions = AssertionError.class)
     void aSearchThatKeepsACoreBusyForADayAndFindsNothingIsStuck() {
         assertThat(observed(Phase.SEARCHING, 1, 1_000, 86_400).stuck()).isTrue();
     }

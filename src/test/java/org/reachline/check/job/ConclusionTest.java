@@ -272,7 +272,9 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the longest time also stands for all that were cut to it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the longest time also stands for all that were cut to it",
+            withExceptions = AssertionError.class)
     void aResponseOfJustTheLongestTimeIsExact() {
         String text = KILN.replace("1500000003", "1294967291") + "property whole : k.heat leads to k.busy";
 
@@ -283,7 +285,9 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a time that was cut leaves its property undecided, whatever the bound", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a time that was cut leaves its property undecided, whatever the bound",
+            withExceptions = AssertionError.class)
     void aResponseThatIsTooLongToHoldMissesAShortBound() {
         String text = """
                 module Kiln { place heat = 1, soak, cool, done
@@ -301,7 +305,8 @@ final class ConclusionTest {
     @Test
     @ExpectedToFail(value = "the store does not tell whether it took a value", withExceptions = AssertionError.class)
     void aCheckThatCouldNotKeepItsGraphIsNotComplete() throws IOException {
-        CheckOptions keeping = new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+        CheckOptions keeping =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);
         Files.createFile(data.resolve("store"));
 
         assertThat(result(Models.PUSHER, keeping, 1 << 28).status()).isNotEqualTo(Status.COMPLETE);

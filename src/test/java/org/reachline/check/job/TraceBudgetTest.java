@@ -31,7 +31,9 @@ final class TraceBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "findings compete before it is known which are reachable", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "findings compete before it is known which are reachable",
+            withExceptions = AssertionError.class)
     void findingsThatAreNeverReachedTakeNoRoom() {
         Agenda agenda = answered("""
                 configuration A { instance o : Order(100)  invariant some : o.todo }
@@ -40,11 +42,15 @@ final class TraceBudgetTest {
                 switch toB : A -> B when o.made > 100  switch toC : A -> C when o.made > 100
                 """);
 
-        assertThat(agenda.findings()).extracting(finding -> finding.moves().size()).containsExactly(100);
+        assertThat(agenda.findings())
+                .extracting(finding -> finding.moves().size())
+                .containsExactly(100);
     }
 
     @Test
-    @ExpectedToFail(value = "exits compete before it is known which lead to a finding", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "exits compete before it is known which lead to a finding",
+            withExceptions = AssertionError.class)
     void exitsThatLeadToNoFindingTakeNoRoom() {
         Agenda agenda = answered("""
                 configuration A { instance o : Order(90) }

@@ -74,13 +74,17 @@ final class ClusterRunnerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a run is named by the options that can end it early", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a run is named by the options that can end it early",
+            withExceptions = AssertionError.class)
     void jobsShareARunWhateverTheirLimitsOfStates() {
         assertSharesARun(2_000, false);
     }
 
     @Test
-    @ExpectedToFail(value = "a run is named by the options that can end it early", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a run is named by the options that can end it early",
+            withExceptions = AssertionError.class)
     void jobsShareARunWhetherOrNotTheyFailFast() {
         assertSharesARun(1_000, true);
     }

@@ -56,7 +56,8 @@ class NodeExplorerTest {
     private NodeExplorer node(Peer peer) {
         return nodes.computeIfAbsent(
                 peer.name(),
-                name -> new NodeExplorer(network.join(peer), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
+                name -> new NodeExplorer(
+                        network.join(peer), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
     }
 
     private Exploration start(long attempt, String... names) {
@@ -183,7 +184,9 @@ class NodeExplorerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a lost node on another machine is preferred to a live one on the same", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a lost node on another machine is preferred to a live one on the same",
+            withExceptions = AssertionError.class)
     void aSearchSavesCheckpointsOnceOnlyItsOwnMachineIsLeft() {
         Peer self = MemoryNetwork.peer("a");
         Peer neighbour = new Peer("e", self.host(), self.port(), self.machine());

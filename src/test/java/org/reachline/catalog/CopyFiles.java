@@ -2,7 +2,9 @@ package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +13,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Predicate;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.raft.StoredRoster;
+import org.reachline.store.Cbor;
 
 /** Finds and damages the files of a member's copy. */
 final class CopyFiles {
@@ -35,6 +41,17 @@ final class CopyFiles {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(UTF_8.encode("?"), offset(file, text));
         }
+    }
+
+    /** Makes a stopped member's copy as the releases wrote it that stored only the members. */
+    static void keepOnlyTheMembers(TestGroup group, String member) throws IOException {
+        Copy copy = new CatalogFolder(group.folder(member)).current().orElseThrow();
+        Group members =
+                StoredRoster.read(copy, TestGroup.listing(group.peers())).group();
+        byte[] content = Bytes.concat(Ints.toByteArray(1), Cbor.write(members));
+        Files.write(
+                copy.folder().resolve("group"),
+                Bytes.concat(content, Ints.toByteArray(Hashing.crc32c().hashBytes(content).asInt())));
     }
 
     static Path aside(TestGroup group, String member) {

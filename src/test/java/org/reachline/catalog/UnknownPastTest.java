@@ -1,0 +1,121 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.transport.Peer;
+
+/** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
+class UnknownPastTest {
+    enum Cause {
+        DAMAGE,
+        EARLIER_RELEASE
+    }
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({"DAMAGE, b", "EARLIER_RELEASE, b", "EARLIER_RELEASE, a"})
+    void newCredentialsDoNotSetItAgainstTheOthers(Cause cause, String ahead) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, ahead.equals("a") ? "b" : "a");
+            loseTheRoster(group, "a", cause);
+
+            startWithNewCredentials(group, group.names);
+
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.awaitAllCaughtUp();
+            assertThat(CopyFiles.aside(group, "b")).doesNotExist();
+            assertThat(CopyFiles.aside(group, "c")).doesNotExist();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DAMAGE, a", "DAMAGE, b", "EARLIER_RELEASE, a", "EARLIER_RELEASE, b"})
+    void aRecoveryWithNewCredentialsKeepsTheMostCompleteCopyAndBothMembers(Cause cause, String ahead) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, ahead.equals("a") ? "b" : "a");
+            loseTheRoster(group, "a", cause);
+            startWithNewCredentials(group, List.of("a", "b"));
+            await(() -> group.standing("a"));
+            await(() -> group.standing("b"));
+
+            Recovery recovery = group.admin().recover(List.of(), false);
+
+            assertThat(recovery.source()).contains(peer(ahead));
+            assertThat(recovery.members()).containsExactly(peer("a"), peer("b"));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aRecoveredCopyOfAnEarlierReleaseWaitsForNobodyInAnOldFile() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(List.of("b", "c"));
+            awaitTrue(() -> group.leads().isEmpty());
+            group.admin().recover(List.of(), false);
+            group.stop("a");
+            loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
+
+            group.start("a");
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void whatOneMembersOldFileNamesOutlastsItsDisk() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            List<Peer> oldFile = List.of(peer("a"), peer("b"), peer("replaced"));
+            group.start("a", oldFile);
+            awaitTrue(() -> await(() -> group.standing("b")).roster().hasSeen(peer("replaced")));
+            group.stop(group.names);
+            group.wipe("a");
+
+            group.start("a", oldFile);
+            group.start("b");
+            await(() -> group.standing("a"));
+            group.start("c");
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    private static void stopWithOneBehind(TestGroup group, String behind) {
+        group.put("job", "early");
+        group.awaitAllCaughtUp();
+        group.stop(behind);
+        group.put("job", "kept");
+        group.awaitAllCaughtUp();
+        group.stop(group.runningNames());
+    }
+
+    private static void loseTheRoster(TestGroup group, String name, Cause cause) throws IOException {
+        switch (cause) {
+            case DAMAGE -> TestGroup.flipByte(CopyFiles.named(group, name, "group"), 20);
+            case EARLIER_RELEASE -> CopyFiles.keepOnlyTheMembers(group, name);
+        }
+    }
+
+    private static void startWithNewCredentials(TestGroup group, List<String> names) throws IOException {
+        for (String name : names) {
+            group.start(name, new Listing("renewed certificate", group.peers()));
+        }
+    }
+}

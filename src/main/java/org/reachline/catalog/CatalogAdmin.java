@@ -123,7 +123,7 @@ public final class CatalogAdmin {
                 .filter(node -> !successors.contains(node))
                 .toList();
         long changedAtMillis =
-                restart(best.map(Standing::member).orElse(members.getFirst()), new Request.Restart(successors, absent));
+                restart(best.map(Standing::member).orElse(members.getFirst()), new Request.Restart(successors, absent, census.certificates()));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
                 best.map(Standing::member),
@@ -205,7 +205,7 @@ public final class CatalogAdmin {
 
     /** Tells whether a recovery has made this group, with these further nodes, and the known members are from before. */
     private boolean isUnrecordedRecovery(Group group, List<Peer> additions) {
-        return group.generation() > CatalogMember.FIRST_GENERATION
+        return group.generation() > Group.FIRST_GENERATION
                 && additions.stream().allMatch(group::contains)
                 && !group.names().equals(known.stream().map(Peer::name).sorted().toList());
     }

@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
-    static final long FIRST_GENERATION = 1;
 
     private final Keeper keeper;
     private final Reception reception;
@@ -48,7 +47,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     public static void form(Path folder, Listing listing) throws IOException {
         CatalogFolder files = new CatalogFolder(folder);
         checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
-        files.seed(Roster.first(new Group(FIRST_GENERATION, listing.members()), listing), files.emptyTable());
+        files.seed(Roster.first(new Group(Group.FIRST_GENERATION, listing.members()), listing), files.emptyTable());
     }
 
     public static boolean hasCopyIn(Path folder) throws IOException {

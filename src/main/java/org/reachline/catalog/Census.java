@@ -18,6 +18,7 @@ import org.reachline.catalog.guard.Copies;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
@@ -107,18 +108,33 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
         return holders().anyMatch(standing -> standing.member().name().equals(node.name()));
     }
 
-    /** Keeps the catalog that best fits its holder's connection file, and then the nodes that were asked first. */
+    /** Returns all by which a copy of this catalog may know it. */
+    Set<String> certificates() {
+        return standings()
+                .flatMap(standing -> standing.roster().certificates().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A roster that is only presumed may fit several catalogs, so a fellow that knows its own speaks for it. */
     private void dropOtherCatalogs(List<Peer> nodes) {
-        standings()
+        bestFit(nodes, _ -> true)
+                .map(best -> bestFit(nodes, roster -> !roster.presumed() && roster.sharesCatalogWith(best))
+                        .orElse(best))
+                .ifPresent(own -> replies.values()
+                        .removeIf(reply -> reply.standing() != null
+                                && !reply.standing().roster().sharesCatalogWith(own)));
+    }
+
+    /** Returns the roster that best fits its holder's connection file, and then the nodes that were asked first. */
+    private Optional<Roster> bestFit(List<Peer> nodes, Predicate<Roster> wanted) {
+        return standings()
+                .filter(standing -> wanted.test(standing.roster()))
                 .max(Comparator.comparingInt(
                                 (Standing standing) -> -standing.strangers().size())
                         .thenComparingLong(standing -> nodes.stream()
                                 .filter(standing.group().members()::contains)
                                 .count()))
-                .map(Standing::roster)
-                .ifPresent(own -> replies.values()
-                        .removeIf(reply -> reply.standing() != null
-                                && !reply.standing().roster().sharesCatalogWith(own)));
+                .map(Standing::roster);
     }
 
     private Copies copies() {

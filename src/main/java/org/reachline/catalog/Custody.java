@@ -1,7 +1,6 @@
 package org.reachline.catalog;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
@@ -12,11 +11,11 @@ import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.StoredRoster;
-import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,8 +123,9 @@ final class Custody {
         folder.prune();
     }
 
-    void seed(Group successors, List<Peer> absent, Table contents) throws IOException {
-        Roster first = Roster.first(successors, listing).having(absent).recoveredFrom(contents.position());
+    void seed(Request.Restart request, Table contents) throws IOException {
+        Group successors = request.successors();
+        Roster first = Roster.first(successors, listing).knownBy(request.certificates()).having(request.absent()).recoveredFrom(contents.position());
         folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
         hasCopy = true;
         LOG.warn("Recovered the catalog from this node's copy, with the members {}", successors.names());

@@ -135,7 +135,7 @@ final class IdleCopy {
         } catch (DamageException | ReadFailure _) {
             List<Peer> listed = listing.members().isEmpty() ? List.of(transport.self()) : listing.members();
             Group guess = new Group(copy.generation(), listed);
-            roster = Roster.first(guess, listing).changedTo(guess, Position.NONE);
+            roster = Roster.presume(guess, Position.NONE, listing).knownBy(List.of(listing.certificate()));
         }
         StoredCopy stored = new StoredCopy(transport.self(), copy, roster, listing);
         try {

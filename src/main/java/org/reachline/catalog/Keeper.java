@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,7 +29,6 @@ import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.concurrent.SchedulingThread;
-import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,11 +112,11 @@ final class Keeper implements AutoCloseable {
     }
 
     /** Starts a new generation from all that this node holds, and tells when that last changed. */
-    CompletableFuture<Long> restart(Group successors, List<Peer> absent) {
+    CompletableFuture<Long> restart(Request.Restart request) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return startGeneration(successors, absent);
+                        return startGeneration(request);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -235,14 +233,14 @@ final class Keeper implements AutoCloseable {
         }
     }
 
-    private long startGeneration(Group successors, List<Peer> absent) throws IOException {
+    private long startGeneration(Request.Restart request) throws IOException {
         Optional<Replica> replica = replica();
         checkState(
                 replica.isPresent() || !hasCopy() || idle.isUnusable(),
                 "this member cannot read its copy: %s",
                 lastTrouble);
         checkState(
-                replica.stream().allMatch(old -> old.group().generation() < successors.generation()),
+                replica.stream().allMatch(old -> old.group().generation() < request.successors().generation()),
                 "the catalog has been recovered since");
         Table table = replica.isPresent()
                 ? replica.get().stopWithWholeLog()
@@ -251,7 +249,7 @@ final class Keeper implements AutoCloseable {
         if (table.position().equals(Position.NONE) && superseded().isPresent()) {
             table = custody.superseded().orElseThrow().salvage();
         }
-        custody.seed(successors, absent, table);
+        custody.seed(request, table);
         idle.forget();
         wake();
         return table.changedAtMillis();

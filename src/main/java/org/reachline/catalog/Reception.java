@@ -52,7 +52,7 @@ final class Reception implements AutoCloseable {
                             replica().group(),
                             former,
                             successor);
-                case Request.Restart restart -> keeper.restart(restart.successors(), restart.absent());
+                case Request.Restart restart -> keeper.restart(restart);
             };
             return reply.thenApply(Cbor::write);
         } catch (IOException e) {

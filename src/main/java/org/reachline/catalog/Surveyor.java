@@ -142,9 +142,23 @@ final class Surveyor {
         } else if (!replica.hasCaughtUp()) {
             Optional<Floor> floor = admission.apply(survey);
             if (floor.isPresent()) {
+                for (Standing other : survey.others()) {
+                    replica.updateRoster(own -> own.presumed() ? own.knownBy(other.roster().certificates()) : own);
+                }
                 replica.admit(floor.get());
             } else {
                 report(obstacle(survey));
+            }
+        } else {
+            learnFormerMembers(survey);
+        }
+    }
+
+    /** A former member may be known only from one member's old connection file, and that one may lose its disk. */
+    private void learnFormerMembers(Survey survey) throws IOException {
+        for (Standing other : survey.others()) {
+            if (other.admitted() && other.roster().group().equals(survey.own().roster().group())) {
+                replica.updateRoster(own -> own.having(other.roster().formerMembers()));
             }
         }
     }

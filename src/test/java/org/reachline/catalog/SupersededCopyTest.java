@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,7 @@ class SupersededCopyTest {
             long generation = await(() -> group.standing("b")).term() + 5000;
             // The source is not admitted, so it tells b of the new generation and never sends it.
             List<Peer> successors = List.of(peer("a"), peer(successor), peer("e"));
-            new Request.Restart(new Group(generation, successors), List.of())
+            new Request.Restart(new Group(generation, successors), List.of(), Set.of())
                     .send(group.network.join("operator"), peer("a"), Duration.ofMinutes(1))
                     .join();
             awaitTrue(() -> Files.exists(CopyFiles.aside(group, "b").resolve("1/1")));

@@ -16,6 +16,8 @@ import org.reachline.transport.Peer;
  *     at which its log starts.
  */
 public record Group(long generation, List<Peer> members) {
+    public static final long FIRST_GENERATION = 1;
+
     public Group {
         members = members.stream().sorted(Comparator.comparing(Peer::name)).toList();
         checkArgument(!members.isEmpty(), "a catalog needs a member");

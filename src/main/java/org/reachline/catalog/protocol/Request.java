@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +100,9 @@ public sealed interface Request<R> {
      * Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0.
      *
      * @param absent the former members that are not among the successors
+     * @param certificates those by which the successors' copies know the catalog
      */
-    record Restart(Group successors, List<Peer> absent) implements Request<Long> {
+    record Restart(Group successors, List<Peer> absent, Set<String> certificates) implements Request<Long> {
         @Override
         public Class<Long> replyType() {
             return Long.class;

@@ -14,10 +14,12 @@ import org.reachline.transport.Peer;
  *
  * @param certificates the digests of the certificates under which this catalog has run. They tell it from another
  *     cluster's, also after the credentials have changed. A copy from before they were stored may have none.
+ * @param presumed whether the certificates are only that of a connection file, since the copy had stored none. The
+ *     other members may then have only earlier ones.
  * @param since the entry that last changed the members, or a later one
  * @param seen the nodes that are known to be or to have been members
  */
-public record Roster(Set<String> certificates, Group group, Position since, Set<Peer> seen, Origin origin) {
+public record Roster(Set<String> certificates, boolean presumed, Group group, Position since, Set<Peer> seen, Origin origin) {
     public Roster {
         certificates = ImmutableSet.copyOf(certificates);
         seen = union(seen, group.members());
@@ -26,12 +28,19 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
     /** Returns the roster with which a generation starts. */
     public static Roster first(Group group, Listing listing) {
         return new Roster(
-                Set.of(listing.certificate()), group, group.start(), Set.copyOf(listing.members()), Origin.NONE);
+                Set.of(listing.certificate()), false, group, group.start(), Set.copyOf(listing.members()), Origin.NONE);
+    }
+
+    /** Returns the roster of a copy that has not stored whose it is. */
+    public static Roster presume(Group group, Position since, Listing listing) {
+        Set<String> certificates = group.meets(listing.members()) ? Set.of(listing.certificate()) : Set.of();
+        return new Roster(certificates, true, group, since, Set.of(), Origin.NONE);
     }
 
     /** Tells whether both are of one catalog, in any generation. */
     public boolean sharesCatalogWith(Roster other) {
         return !Collections.disjoint(certificates, other.certificates)
+                || mayBeFellowOf(other)
                 || isUnmarkedPastOf(other)
                 || other.isUnmarkedPastOf(this);
     }
@@ -70,13 +79,14 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
     }
 
     public Roster changedTo(Group members, Position entry) {
-        return new Roster(certificates, members, entry, seen, origin);
+        return new Roster(certificates, presumed, members, entry, seen, origin);
     }
 
     /** Returns a later roster, with all that this one remembers. */
     public Roster followedBy(Roster later) {
         return new Roster(
                 union(certificates, later.certificates),
+                presumed && later.presumed,
                 later.group,
                 later.since,
                 union(seen, later.seen),
@@ -84,19 +94,30 @@ public record Roster(Set<String> certificates, Group group, Position since, Set<
     }
 
     public Roster having(Collection<Peer> formerMembers) {
-        return new Roster(certificates, group, since, union(seen, formerMembers), origin);
+        return new Roster(certificates, presumed, group, since, union(seen, formerMembers), origin);
     }
 
     public Roster recoveredFrom(Position inherited) {
         long headStart = Math.max(0, group.generation() - Instant.now().getEpochSecond());
-        return new Roster(certificates, group, since, seen, new Origin(inherited, headStart));
+        return new Roster(certificates, presumed, group, since, seen, new Origin(inherited, headStart));
     }
 
-    /** Takes on the certificate of a connection file that names one of the members. */
+    public Roster knownBy(Collection<String> moreCertificates) {
+        return new Roster(union(certificates, moreCertificates), presumed, group, since, seen, origin);
+    }
+
+    /** Takes on the certificate of a connection file that names one of the members. For a copy that has caught up. */
     public Roster claimedBy(Listing listing) {
         return group.meets(listing.members())
-                ? new Roster(union(certificates, Set.of(listing.certificate())), group, since, seen, origin)
+                ? new Roster(union(certificates, Set.of(listing.certificate())), false, group, since, seen, origin)
                 : this;
+    }
+
+    /** A presumed certificate tells nothing against a copy of the same generation with a member in common. */
+    private boolean mayBeFellowOf(Roster other) {
+        return (presumed || other.presumed)
+                && group.generation() == other.group.generation()
+                && group.meets(other.group.members());
     }
 
     /** A copy without a certificate is known by its members, and supersedes no copy of an earlier generation. */

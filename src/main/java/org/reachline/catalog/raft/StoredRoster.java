@@ -3,12 +3,10 @@ package org.reachline.catalog.raft;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
-import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 
@@ -71,13 +69,16 @@ public final class StoredRoster {
                 .filter(entry -> entry.position().index() > snapshot.index())
                 .toList();
         Position since = Comparators.max(members.start(), since(members, snapshot, entries, log.end()));
-        Roster roster = new Roster(Set.of(), members, since, Set.of(), Origin.NONE)
+        Roster roster = Roster.presume(members, since, listing)
                 .having(entries.stream()
                         .flatMap(entry -> entry.members().members().stream())
-                        .toList())
-                .claimedBy(listing);
-        // Only a recovery makes a catalog smaller, and it notes whom it left out. So a larger file is a newer one.
-        return listing.members().size() > members.members().size() ? roster : roster.having(listing.members());
+                        .toList());
+        // Only a recovery makes a catalog smaller, so without one a larger file is newer. After one it may name members
+        // that were replaced before, of which the copy has no trace.
+        boolean recovered = members.generation() > Group.FIRST_GENERATION && members.meets(listing.members());
+        return listing.members().size() > members.members().size() && !recovered
+                ? roster
+                : roster.having(listing.members());
     }
 
     static Position since(Group members, Position snapshot, List<MemberEntry> entries, Position end) {

@@ -99,7 +99,7 @@ class SurveyTest {
     private static Standing standing(String name, long term, long index, boolean admitted, boolean leads) {
         return new Standing(
                 MemoryNetwork.peer(name),
-                new Roster(Set.of("certificate"), FIVE, FIVE.start(), Set.of(), Origin.NONE),
+                new Roster(Set.of("certificate"), false, FIVE, FIVE.start(), Set.of(), Origin.NONE),
                 FIVE,
                 null,
                 List.of(),

@@ -103,8 +103,8 @@ public final class CatalogAdmin {
         }
         Optional<Standing> best = census.mostComplete();
         if (best.isEmpty() && !mayStartEmpty) {
-            throw new IOException(
-                    "no node that answers has a copy of the catalog. Start its members; or, if their disks are gone for good, give --start-empty, which loses all jobs and results");
+            throw census.failure(
+                    "no node that answers has a copy of the catalog", ". Start its members; or, if their disks are gone for good, give --start-empty, which loses all jobs and results");
         }
         List<Peer> former = best.map(
                         standing -> standing.group().with(standing.member()).members())
@@ -115,7 +115,7 @@ public final class CatalogAdmin {
                 .filter(node -> members.stream().map(Peer::name).noneMatch(node.name()::equals))
                 .forEachOrdered(members::add);
         if (members.isEmpty()) {
-            throw new IOException("none of the catalog's members answers; name running nodes to take their place");
+            throw census.failure("none of the catalog's members answers", "; name running nodes to take their place");
         }
         // The clock orders this generation after one of which no trace is left here.
         Group successors = new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
@@ -223,15 +223,17 @@ public final class CatalogAdmin {
     private Standing awaitLeader(List<Peer> nodes, Predicate<Standing> wanted)
             throws IOException, InterruptedException {
         Stopwatch time = Stopwatch.createStarted();
+        Census census;
         do {
-            Optional<Standing> leader = Census.take(transport, nodes).leader().filter(wanted);
+            census = Census.take(transport, nodes);
+            Optional<Standing> leader = census.leader().filter(wanted);
             if (leader.isPresent()) {
                 return leader.get();
             }
             Thread.sleep(PAUSE);
         } while (time.elapsed().compareTo(LEADER_TIMEOUT) < 0);
-        throw new IOException(
-                "the catalog has no leader; start its members, or recover it if too many are gone for good");
+        throw census.failure(
+                "the catalog has no leader", "; start its members, or recover it if too many are gone for good");
     }
 
     private List<Peer> knownAnd(List<Peer> nodes) {

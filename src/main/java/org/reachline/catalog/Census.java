@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,23 +21,27 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
+import org.reachline.transport.OtherProtocolException;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 
 /**
  * What an outsider sees of the catalog at one moment: the replies of some nodes, and of all members that they name. A
  * node that holds another cluster's copy counts as silent.
+ *
+ * @param ofOtherRelease the nodes that refused this version of the node protocol
  */
-record Census(Map<Peer, Request.Look.Reply> replies) {
+record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     static Census take(Transport transport, List<Peer> nodes) {
-        Census census = new Census(new HashMap<>());
+        Census census = new Census(new HashMap<>(), ConcurrentHashMap.newKeySet());
         Set<Peer> asked = new HashSet<>();
         List<Peer> next = nodes;
         while (!next.isEmpty()) {
             asked.addAll(next);
-            census.replies.putAll(new Request.Look().sendToAll(transport, next, TIMEOUT));
+            census.replies.putAll(new Request.Look().sendToAll(transport, next, TIMEOUT, (node, failure) -> {
+if (failure instanceof OtherProtocolException) { census.ofOtherRelease.add(node); } }));
             next = census.standings()
                     .flatMap(standing -> standing.group().members().stream())
                     .filter(peer -> !asked.contains(peer))
@@ -54,9 +59,18 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
     void requireAnswers(List<Peer> nodes) throws IOException {
         for (Peer node : nodes) {
             if (!answers(node)) {
-                throw new IOException("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()));
+                throw failure("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()), "");
             }
         }
+    }
+
+    /** Words a problem that silent nodes may have caused. The usual advice is wrong if they only run another release. */
+    IOException failure(String problem, String advice) {
+        if (ofOtherRelease.isEmpty()) {
+            return new IOException(problem + advice);
+        }
+        return new IOException("%s. %s refused this command's protocol, as nodes of another release do; use the command of the release that they run"
+                .formatted(problem, ofOtherRelease.stream().map(Peer::name).sorted().toList()));
     }
 
     Optional<Standing> leader() {
@@ -94,7 +108,7 @@ record Census(Map<Peer, Request.Look.Reply> replies) {
 
     /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */
     boolean hasCopyThatReaches(long generation, Position position) {
-        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()))
+        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()), ofOtherRelease)
                 .mostComplete()
                 .filter(best -> !copies().isStale(best))
                 .filter(best ->

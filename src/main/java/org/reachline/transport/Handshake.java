@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,18 +59,28 @@ final class Handshake extends ByteToMessageDecoder {
         context.fireChannelActive();
     }
 
+    /** An acceptor answers a greeting of another version by closing the link. */
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        if (role == Role.DIALER && expectedProof == null) {
+            context.fireExceptionCaught(new OtherProtocolException(
+                    "the other end closed it without a greeting, as a node of another release does"));
+        }
+        super.channelInactive(context);
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws IOException {
         if (expectedProof == null) {
             if (input.isReadable(PROTOCOL.length + NONCE_BYTES)) {
-                expect(input, PROTOCOL, "the other end does not speak this version of the node protocol");
+                expect(input, PROTOCOL, () -> new OtherProtocolException("the other end does not speak this version of the node protocol"));
                 answerGreeting(context, take(input, NONCE_BYTES));
             }
         } else if (input.isReadable(PROOF_BYTES)) {
             expect(
                     input,
                     expectedProof,
-                    "the other end has another secret, or the link reached another node than " + acceptorName);
+                    () -> new IOException("the other end has another secret, or the link reached another node than " + acceptorName));
             context.fireUserEventTriggered(Event.PROVEN);
             context.pipeline().remove(this);
         }
@@ -91,10 +102,10 @@ final class Handshake extends ByteToMessageDecoder {
         return credentials.sign(Bytes.concat(nonces, (prover + " " + acceptorName).getBytes(UTF_8)));
     }
 
-    private static void expect(ByteBuf input, byte[] expected, String complaint) throws IOException {
+    private static void expect(ByteBuf input, byte[] expected, Supplier<IOException> complaint) throws IOException {
         if (!MessageDigest.isEqual(take(input, expected.length), expected)) {
             input.skipBytes(input.readableBytes());
-            throw new IOException(complaint);
+            throw complaint.get();
         }
     }
 

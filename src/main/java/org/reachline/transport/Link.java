@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.concurrent.ThreadFailures;
 import org.slf4j.Logger;
@@ -83,11 +84,15 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
     }
 
     final void close(String reason) {
+        close(reason, IOException::new);
+    }
+
+    private void close(String reason, Function<String, IOException> failure) {
         if (closed) {
             return;
         }
         closed = true;
-        IOException cause = new IOException(this + ": " + reason);
+        IOException cause = failure.apply(this + ": " + reason);
         LOG.debug("Closing {}: {}", this, reason);
         closed(cause);
         queue.failAll(cause);
@@ -98,7 +103,7 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
 
     final void close(Throwable error) {
         Throwable root = Throwables.getRootCause(error);
-        close(Objects.requireNonNullElse(root.getMessage(), root.toString()));
+        close(Objects.requireNonNullElse(root.getMessage(), root.toString()), root instanceof OtherProtocolException ? OtherProtocolException::new : IOException::new);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.reachline.catalog.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
@@ -27,11 +29,16 @@ public sealed interface Request<R> {
 
     /** Sends this to all nodes at once and waits, and returns the replies of those that gave one. */
     default Map<Peer, R> sendToAll(Transport transport, Collection<Peer> nodes, Duration timeout) {
+        return sendToAll(transport, nodes, timeout, (_, _) -> {});
+    }
+
+    /** Also tells, on any thread, why each of the others gave none. */
+    default Map<Peer, R> sendToAll(Transport transport, Collection<Peer> nodes, Duration timeout, BiConsumer<Peer, Throwable> onFailure) {
         Map<Peer, R> replies = new ConcurrentHashMap<>();
         CompletableFuture.allOf(nodes.stream()
                         .map(node -> send(transport, node, timeout)
                                 .thenAccept(reply -> replies.put(node, reply))
-                                .exceptionally(_ -> null))
+                                .exceptionally(failure -> { onFailure.accept(node, Throwables.getRootCause(failure)); return null; }))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
         return replies;

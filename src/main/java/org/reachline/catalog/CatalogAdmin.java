@@ -104,7 +104,8 @@ public final class CatalogAdmin {
         Optional<Standing> best = census.mostComplete();
         if (best.isEmpty() && !mayStartEmpty) {
             throw census.failure(
-                    "no node that answers has a copy of the catalog", ". Start its members; or, if their disks are gone for good, give --start-empty, which loses all jobs and results");
+                    "no node that answers has a copy of the catalog",
+                    ". Start its members; or, if their disks are gone for good, give --start-empty, which loses all jobs and results");
         }
         List<Peer> former = best.map(
                         standing -> standing.group().with(standing.member()).members())
@@ -122,8 +123,9 @@ public final class CatalogAdmin {
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))
                 .toList();
-        long changedAtMillis =
-                restart(best.map(Standing::member).orElse(members.getFirst()), new Request.Restart(successors, absent, census.certificates()));
+        long changedAtMillis = restart(
+                best.map(Standing::member).orElse(members.getFirst()),
+                new Request.Restart(successors, absent, census.certificates()));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
                 best.map(Standing::member),

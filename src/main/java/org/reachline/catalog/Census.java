@@ -41,7 +41,10 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
         while (!next.isEmpty()) {
             asked.addAll(next);
             census.replies.putAll(new Request.Look().sendToAll(transport, next, TIMEOUT, (node, failure) -> {
-if (failure instanceof OtherProtocolException) { census.ofOtherRelease.add(node); } }));
+                if (failure instanceof OtherProtocolException) {
+                    census.ofOtherRelease.add(node);
+                }
+            }));
             next = census.standings()
                     .flatMap(standing -> standing.group().members().stream())
                     .filter(peer -> !asked.contains(peer))
@@ -69,8 +72,11 @@ if (failure instanceof OtherProtocolException) { census.ofOtherRelease.add(node)
         if (ofOtherRelease.isEmpty()) {
             return new IOException(problem + advice);
         }
-        return new IOException("%s. %s refused this command's protocol, as nodes of another release do; use the command of the release that they run"
-                .formatted(problem, ofOtherRelease.stream().map(Peer::name).sorted().toList()));
+        return new IOException(
+                "%s. %s refused this command's protocol, as nodes of another release do; use the command of the release that they run"
+                        .formatted(
+                                problem,
+                                ofOtherRelease.stream().map(Peer::name).sorted().toList()));
     }
 
     Optional<Standing> leader() {

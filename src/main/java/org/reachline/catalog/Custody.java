@@ -125,7 +125,10 @@ final class Custody {
 
     void seed(Request.Restart request, Table contents) throws IOException {
         Group successors = request.successors();
-        Roster first = Roster.first(successors, listing).knownBy(request.certificates()).having(request.absent()).recoveredFrom(contents.position());
+        Roster first = Roster.first(successors, listing)
+                .knownBy(request.certificates())
+                .having(request.absent())
+                .recoveredFrom(contents.position());
         folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
         hasCopy = true;
         LOG.warn("Recovered the catalog from this node's copy, with the members {}", successors.names());

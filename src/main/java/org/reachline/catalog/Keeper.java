@@ -240,7 +240,9 @@ final class Keeper implements AutoCloseable {
                 "this member cannot read its copy: %s",
                 lastTrouble);
         checkState(
-                replica.stream().allMatch(old -> old.group().generation() < request.successors().generation()),
+                replica.stream()
+                        .allMatch(old ->
+                                old.group().generation() < request.successors().generation()),
                 "the catalog has been recovered since");
         Table table = replica.isPresent()
                 ? replica.get().stopWithWholeLog()

@@ -143,7 +143,8 @@ final class Surveyor {
             Optional<Floor> floor = admission.apply(survey);
             if (floor.isPresent()) {
                 for (Standing other : survey.others()) {
-                    replica.updateRoster(own -> own.presumed() ? own.knownBy(other.roster().certificates()) : own);
+                    replica.updateRoster(
+                            own -> own.presumed() ? own.knownBy(other.roster().certificates()) : own);
                 }
                 replica.admit(floor.get());
             } else {
@@ -157,7 +158,8 @@ final class Surveyor {
     /** A former member may be known only from one member's old connection file, and that one may lose its disk. */
     private void learnFormerMembers(Survey survey) throws IOException {
         for (Standing other : survey.others()) {
-            if (other.admitted() && other.roster().group().equals(survey.own().roster().group())) {
+            if (other.admitted()
+                    && other.roster().group().equals(survey.own().roster().group())) {
                 replica.updateRoster(own -> own.having(other.roster().formerMembers()));
             }
         }

@@ -73,14 +73,19 @@ final class Handshake extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws IOException {
         if (expectedProof == null) {
             if (input.isReadable(PROTOCOL.length + NONCE_BYTES)) {
-                expect(input, PROTOCOL, () -> new OtherProtocolException("the other end does not speak this version of the node protocol"));
+                expect(
+                        input,
+                        PROTOCOL,
+                        () -> new OtherProtocolException(
+                                "the other end does not speak this version of the node protocol"));
                 answerGreeting(context, take(input, NONCE_BYTES));
             }
         } else if (input.isReadable(PROOF_BYTES)) {
             expect(
                     input,
                     expectedProof,
-                    () -> new IOException("the other end has another secret, or the link reached another node than " + acceptorName));
+                    () -> new IOException(
+                            "the other end has another secret, or the link reached another node than " + acceptorName));
             context.fireUserEventTriggered(Event.PROVEN);
             context.pipeline().remove(this);
         }

@@ -103,7 +103,9 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
 
     final void close(Throwable error) {
         Throwable root = Throwables.getRootCause(error);
-        close(Objects.requireNonNullElse(root.getMessage(), root.toString()), root instanceof OtherProtocolException ? OtherProtocolException::new : IOException::new);
+        close(
+                Objects.requireNonNullElse(root.getMessage(), root.toString()),
+                root instanceof OtherProtocolException ? OtherProtocolException::new : IOException::new);
     }
 
     @Override

@@ -51,7 +51,9 @@ final class CopyFiles {
         byte[] content = Bytes.concat(Ints.toByteArray(1), Cbor.write(members));
         Files.write(
                 copy.folder().resolve("group"),
-                Bytes.concat(content, Ints.toByteArray(Hashing.crc32c().hashBytes(content).asInt())));
+                Bytes.concat(
+                        content,
+                        Ints.toByteArray(Hashing.crc32c().hashBytes(content).asInt())));
     }
 
     static Path aside(TestGroup group, String member) {

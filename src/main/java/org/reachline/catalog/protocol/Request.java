@@ -33,12 +33,16 @@ public sealed interface Request<R> {
     }
 
     /** Also tells, on any thread, why each of the others gave none. */
-    default Map<Peer, R> sendToAll(Transport transport, Collection<Peer> nodes, Duration timeout, BiConsumer<Peer, Throwable> onFailure) {
+    default Map<Peer, R> sendToAll(
+            Transport transport, Collection<Peer> nodes, Duration timeout, BiConsumer<Peer, Throwable> onFailure) {
         Map<Peer, R> replies = new ConcurrentHashMap<>();
         CompletableFuture.allOf(nodes.stream()
                         .map(node -> send(transport, node, timeout)
                                 .thenAccept(reply -> replies.put(node, reply))
-                                .exceptionally(failure -> { onFailure.accept(node, Throwables.getRootCause(failure)); return null; }))
+                                .exceptionally(failure -> {
+                                    onFailure.accept(node, Throwables.getRootCause(failure));
+                                    return null;
+                                }))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
         return replies;

@@ -19,7 +19,8 @@ import org.reachline.transport.Peer;
  * @param since the entry that last changed the members, or a later one
  * @param seen the nodes that are known to be or to have been members
  */
-public record Roster(Set<String> certificates, boolean presumed, Group group, Position since, Set<Peer> seen, Origin origin) {
+public record Roster(
+        Set<String> certificates, boolean presumed, Group group, Position since, Set<Peer> seen, Origin origin) {
     public Roster {
         certificates = ImmutableSet.copyOf(certificates);
         seen = union(seen, group.members());

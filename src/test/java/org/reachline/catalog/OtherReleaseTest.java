@@ -19,10 +19,10 @@ class OtherReleaseTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "reachline/0\n0123456789abcdef"})
     void aRecoveryDoesNotTakeItsNodesForLost(String greeting) throws IOException {
-        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
                 NettyTransport transport = NettyTransport.forCaller(Credentials.generate())) {
             Thread.ofPlatform().daemon().start(() -> refuse(server, greeting));
-            Peer member = new Peer("a", "127.0.0.1", server.getLocalPort(), "machine");
+            Peer member = new Peer("a", server.getInetAddress().getHostAddress(), server.getLocalPort(), "machine");
 
             assertThatThrownBy(() -> new CatalogAdmin(transport, List.of(member)).recover(List.of(), false))
                     .hasMessageContainingAll("[a]", "another release")

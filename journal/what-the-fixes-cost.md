@@ -1,0 +1,16 @@
+# What the fixes for correctness cost in time
+
+22f48e5 and bd3d4dc took turns, three times each, on an idle virtual machine with 32 AMD EPYC cores. The night is
+`generate night --revisions 60 --largest 3e7 --seed 3`, on empty folders. A figure is the median in seconds, with the range.
+
+| Run | 22f48e5 | bd3d4dc |
+|---|---|---|
+| `check --threads 8 --memory 8g` | 6.8 (6.2 to 9.0) | 6.3 (5.7 to 6.8) |
+| `cluster up --nodes 4 --threads 2 --memory 2g` | 4.7 (4.5 to 4.9) | 5.0 (4.8 to 5.2) |
+| `check --cluster` on those nodes | 9.8 (9.3 to 10.8) | 10.2 (9.5 to 10.7) |
+
+No night differs by more than its noise. On 59 models with known answers, one thread each and on a busy machine, 2947127 gave the
+right answers in the same processor time as 22f48e5.
+
+Not timed: a night of 300 revisions, many machines, and the special cases that the files `bug-*.md` name under their costs.
+A first benchmark gave no figures for the cluster, since one of its models needed more than the limit on both commits.

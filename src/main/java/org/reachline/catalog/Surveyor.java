@@ -152,6 +152,21 @@ final class Surveyor {
             }
         } else {
             learnFormerMembers(survey);
+            takeTheLeadersDate(survey);
+        }
+    }
+
+    /** A snapshot hides changes of members that cancel out. A disk from between them would seem newer than this one. */
+    private void takeTheLeadersDate(Survey survey) throws IOException {
+        Standing own = survey.own();
+        for (Standing other : survey.others()) {
+            Roster later = other.roster();
+            if (other.leads() && other.term() == own.term() && own.last().term() == own.term()
+                    && own.last().compareTo(later.since()) >= 0) {
+                replica.updateRoster(roster -> roster.group().equals(later.group()) && roster.since().compareTo(later.since()) < 0
+                        ? roster.changedTo(later.group(), later.since())
+                        : roster);
+            }
         }
     }
 

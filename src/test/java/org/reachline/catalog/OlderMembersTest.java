@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.transport.Peer;
@@ -232,6 +233,25 @@ class OlderMembersTest {
             group.start(List.of("c", "d"));
 
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aMemberThatMissedAReplacementAndItsReversalDatesItsMembersAfterBoth() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            group.replace("a", "d");
+            Roster between = await(() -> group.standing(group.leader())).roster();
+            group.stop("a");
+            group.replace("d", "a");
+            group.stop("d");
+            writeALongLog(group);
+
+            group.start("c");
+            group.awaitCaughtUp("c");
+
+            awaitTrue(() -> await(() -> group.standing("c")).roster().outdates(between));
         }
     }
 

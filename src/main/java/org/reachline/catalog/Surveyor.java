@@ -161,11 +161,14 @@ final class Surveyor {
         Standing own = survey.own();
         for (Standing other : survey.others()) {
             Roster later = other.roster();
-            if (other.leads() && other.term() == own.term() && own.last().term() == own.term()
+            if (other.leads()
+                    && other.term() == own.term()
+                    && own.last().term() == own.term()
                     && own.last().compareTo(later.since()) >= 0) {
-                replica.updateRoster(roster -> roster.group().equals(later.group()) && roster.since().compareTo(later.since()) < 0
-                        ? roster.changedTo(later.group(), later.since())
-                        : roster);
+                replica.updateRoster(roster ->
+                        roster.group().equals(later.group()) && roster.since().compareTo(later.since()) < 0
+                                ? roster.changedTo(later.group(), later.since())
+                                : roster);
             }
         }
     }

@@ -247,10 +247,12 @@ final class Attempts {
     /** A run that fits in none of the present nodes fails only once no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
-        boolean moreNodes =
-                attempt.seats().size() < run.roomyAmong(fleet.largestGroup()).size()
-                        || fleet.awaitsNodes(environment.nowMillis());
-        boolean again = run.retries.runOutOfMemory(attempt, moreNodes && run.mayTakeMoreNodes());
+        int nodes = attempt.seats().size();
+        boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
+        boolean moreNodes = run.mayTakeMoreNodes()
+                ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
+                : nodesMissing && nodes < run.spread();
+        boolean again = run.retries.runOutOfMemory(attempt, moreNodes);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {

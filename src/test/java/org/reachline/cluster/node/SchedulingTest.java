@@ -291,6 +291,24 @@ class SchedulingTest {
     }
 
     @Test
+    void aSpreadTaskThatNeedsALostNodesMemoryWaitsForIt() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedClient client = cluster.submit(
+                "ann", spread(4), List.of(SimulatedTask.of(0, 8.5e7).withBytesPerState(100)));
+        cluster.time.pass(3_000);
+        SimulatedNode last = cluster.nodes.getLast();
+        last.kill();
+        cluster.time.pass(200_000);
+        assertThat(client.done()).isFalse();
+        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
+
+        last.restart();
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
     void aTaskThatWaitedForANodeResumesAsSoonAsThatIsBackAgain() {
         Simulation cluster = Simulation.settled(4);
         SimulatedNode last = cluster.nodes.getLast();

@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -209,6 +210,22 @@ final class GraphReuseTest {
         assertThat(answer.outcome().witnesses()).isNotEmpty().noneMatch(Witness::traceLeftOut);
         Outcomes.assertRight(
                 WITH_NEW_VIOLATION, CanonicalTask.of(WITH_NEW_VIOLATION).restore(answer.outcome()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is taken for a path that gave way to another", withExceptions = AssertionError.class)
+    void aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering() {
+        String model = "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }";
+        byte[] original = CanonicalTask.of(Task.of(Models.parse(model.formatted("")))).bytes();
+        Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
+        Answer counted = new Answer(search.outcome().join(), Source.EXPLORED, List.of());
+        try (StoredResults results = new StoredResults(store)) {
+            new GraphReuse(results, memory, 0).keep(original, counted, 0, search.markings());
+        }
+
+        Answer answer = plan(Task.of(Models.parse(model.formatted("invariant calm : m.idle == 0"))), memory);
+
+        assertThat(answer.source()).isNotIn(Source.EXPLORED, Source.COMPOSED);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -306,6 +307,20 @@ class SchedulingTest {
         cluster.finish(HOUR_MILLIS);
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each loss counts against the job", withExceptions = AssertionError.class)
+    void aJobGoesOnAfterTheNodesOfOneMachineHaveStoppedInTurn() {
+        Simulation cluster = Simulation.settled(6);
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 2e8)));
+        cluster.time.pass(5_000);
+        for (SimulatedNode node : cluster.nodes.subList(2, 6)) {
+            node.kill();
+            cluster.time.pass(1_000);
+        }
+
+        assertThat(cluster.time.runUntil(client::done, HOUR_MILLIS)).isTrue();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
@@ -215,8 +215,10 @@ final class GraphReuseTest {
     @Test
     @ExpectedToFail(value = "it is taken for a path that gave way to another", withExceptions = AssertionError.class)
     void aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering() {
-        String model = "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }";
-        byte[] original = CanonicalTask.of(Task.of(Models.parse(model.formatted("")))).bytes();
+        String model =
+                "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }";
+        byte[] original =
+                CanonicalTask.of(Task.of(Models.parse(model.formatted("")))).bytes();
         Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
         Answer counted = new Answer(search.outcome().join(), Source.EXPLORED, List.of());
         try (StoredResults results = new StoredResults(store)) {

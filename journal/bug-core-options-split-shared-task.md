@@ -8,5 +8,4 @@ Case `core-options-split-shared-task`, found by a tester (a model).
 - **Test:** `ClusterRunnerTest`.
 - **Cost:** The first job's interval between checkpoints holds for the shared run.
 
-`--max-states` and `--fail-fast` still separate runs that are under way, and the manual now says so: a job that joined a run without its limit would not stop. If all other jobs
-leave a run that keeps no graph, the job that wants one takes the answer without it.
+`--max-states` and `--fail-fast` still separate runs that are under way, and the manual now says so: a job that joined a run without its limit would not stop.

@@ -91,6 +91,11 @@ final class ClusterRunner implements TaskRunner {
         };
     }
 
+    /** A run has the options of the job that asked first, even if that one has left it. */
+    private static boolean wasAskedForGraph(Order.Reply reply) {
+        return reply.ending() instanceof TaskEnding.Answered answered && answered.askedForGraph();
+    }
+
     private static NoVerdictException gaveUp(String lastCause) {
         return new NoVerdictException(
                 NoVerdictException.Reason.OVER_BUDGET, "gave up after repeated failures; the last: " + lastCause);
@@ -105,7 +110,7 @@ final class ClusterRunner implements TaskRunner {
         void ask(byte[] task, CheckOptions options, String scope) {
             ask(specOf(task, options, scope), reply -> {
                 Answer given = answerOf(reply);
-                if (reply.shared() && options.keepGraph() && scope.isEmpty() && !planner.hasKeptGraph(task)) {
+                if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
                     ask(task, options, KEEPING_GRAPH);
                 } else {
                     answer.complete(given);

@@ -12,8 +12,16 @@ public sealed interface TaskEnding {
         return 0;
     }
 
-    /** Exploring this many states gave this {@link Answer}. */
-    record Answered(long states, Packed answer) implements TaskEnding {
+    /**
+     * Exploring this many states gave this {@link Answer}.
+     *
+     * @param askedForGraph whether the attempt had to keep its graph, which it did if it could
+     */
+    record Answered(long states, Packed answer, boolean askedForGraph) implements TaskEnding {
+        public Answered(long states, Packed answer) {
+            this(states, answer, false);
+        }
+
         @Override
         public int size() {
             return answer.size();

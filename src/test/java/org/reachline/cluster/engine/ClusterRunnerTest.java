@@ -1,5 +1,7 @@
 package org.reachline.cluster.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -61,15 +63,26 @@ final class ClusterRunnerTest {
         assertThat(runs).hasSize(3).containsOnly(runs.getFirst());
     }
 
-    @Test
-    void aJobThatWantsTheGraphAsksAgainIfTheRunThatItJoinedKeptNone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJobThatWantsTheGraphAsksAgainIfTheRunThatItJoinedKeptNone(boolean firstJobStayed) {
         TaskRun run = start(5_000, true);
 
-        replyAsShared();
+        reply(firstJobStayed, false);
         assertThat(run.answer()).isNotDone();
-        replyAsShared();
+        reply(false, true);
 
         assertThat(runs).hasSize(2).doesNotHaveDuplicates();
+        assertThat(run.answer()).isCompleted();
+    }
+
+    @Test
+    void aRunThatCouldNotKeepItsGraphIsNotRepeated() {
+        TaskRun run = start(5_000, true);
+
+        reply(true, true);
+
+        assertThat(runs).hasSize(1);
         assertThat(run.answer()).isCompleted();
     }
 
@@ -104,10 +117,10 @@ final class ClusterRunnerTest {
         return new ClusterRunner("job", leader, planner, Runnable::run).start(task, options);
     }
 
-    private void replyAsShared() {
+    private void reply(boolean shared, boolean askedForGraph) {
         Answer answer = new Answer(PlainExplorer.explore(CanonicalTask.decode(task)), Source.EXPLORED, List.of());
         replies.getLast()
                 .complete(new Order.Reply(
-                        "job", runs.getLast(), new TaskEnding.Answered(1, Packed.ofCargo(answer)), true));
+                        "job", runs.getLast(), new TaskEnding.Answered(1, Packed.ofCargo(answer), askedForGraph), shared));
     }
 }

@@ -110,7 +110,10 @@ final class PlannedAttempt implements Engine.Coordinator {
                             NoVerdictException.Reason.OVER_BUDGET,
                             "its answer is too large for the cluster to pass on"));
         }
-        return new TaskEnding.Answered(answer.outcome().work().exploredStates(), packed, attempt.task().options().keepGraph());
+        return new TaskEnding.Answered(
+                answer.outcome().work().exploredStates(),
+                packed,
+                attempt.task().options().keepGraph());
     }
 
     /** States that were only suspended do not count as resumed. */

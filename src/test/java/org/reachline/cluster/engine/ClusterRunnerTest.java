@@ -1,7 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
@@ -121,6 +121,9 @@ final class ClusterRunnerTest {
         Answer answer = new Answer(PlainExplorer.explore(CanonicalTask.decode(task)), Source.EXPLORED, List.of());
         replies.getLast()
                 .complete(new Order.Reply(
-                        "job", runs.getLast(), new TaskEnding.Answered(1, Packed.ofCargo(answer), askedForGraph), shared));
+                        "job",
+                        runs.getLast(),
+                        new TaskEnding.Answered(1, Packed.ofCargo(answer), askedForGraph),
+                        shared));
     }
 }

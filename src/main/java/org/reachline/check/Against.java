@@ -49,7 +49,7 @@ public record Against(
     public enum Verdict {
         NOTHING_NEW,
         NEW,
-        /** Its findings may be old ones, its check ended early or left something undecided, or findings of the old model are unchecked. */
+        /** Its findings may be old ones, its check ended early or left something undecided, or it checks less than the old model. */
         UNSURE
     }
 
@@ -66,9 +66,17 @@ public record Against(
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;
         }
-        return status == Status.COMPLETE && unchecked.isEmpty() && undecided.isEmpty() && !hasInvalidOld()
+        return status == Status.COMPLETE
+                        && unchecked.isEmpty()
+                        && undecided.isEmpty()
+                        && weakened.isEmpty()
+                        && !hasInvalidOld()
                 ? Verdict.NOTHING_NEW
                 : Verdict.UNSURE;
+    }
+
+    public Against withUndecided(List<String> names) {
+        return new Against(modules, edits, fresh, known, fixed, unchecked, newWarnings, weakened, names, error);
     }
 
     /** Whether the old model could not be read, so that nothing is known of what it checked. */

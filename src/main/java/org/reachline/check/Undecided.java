@@ -26,11 +26,15 @@ public record Undecided(
     public static Stream<Undecided> ofQuery(List<Property> asked) {
         return asked.stream()
                 .filter(property -> property.claim() instanceof Claim.Count)
-                .map(query -> new Undecided(
-                        OF_QUERY,
-                        null,
-                        query.location(),
-                        "a query takes the place of the model's own properties; check the model for a verdict"));
+                .map(query -> ofQuery(query.location()));
+    }
+
+    public static Undecided ofQuery(Location query) {
+        return new Undecided(
+                OF_QUERY,
+                null,
+                query,
+                "a query takes the place of the model's own properties; check the model for a verdict");
     }
 
     /** Returns what it would be if it failed. */

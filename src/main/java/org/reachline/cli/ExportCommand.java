@@ -5,11 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.Files;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.Checks;
@@ -21,6 +26,8 @@ import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.Limits;
 import org.reachline.cli.output.ExportFile;
 import org.reachline.cli.output.ProgressLine;
+import org.reachline.concurrent.Completions;
+import org.reachline.concurrent.Interruption;
 import org.reachline.export.GraphExport;
 import org.reachline.export.Marks;
 import org.reachline.model.Model;
@@ -30,6 +37,7 @@ import org.reachline.report.TextReport;
 import org.reachline.report.Words;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 import org.reachline.web.ClusterClient;
 import picocli.CommandLine.Command;
@@ -41,6 +49,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "export", description = "Check a model, or take a cluster's job, and write its full state graph.")
 final class ExportCommand implements Callable<Integer> {
+    /** A check that ends just in time leaves this long, as it does for its traces. */
+    private static final long LEAST_WRITING_MILLIS = 2_000;
+
     @Spec
     private CommandSpec spec;
 
@@ -85,17 +96,17 @@ final class ExportCommand implements Callable<Integer> {
         GraphExport.Format chosen = format != null ? format : formatByExtension();
         if (model != null && job == null) {
             try (Checks checks = venue.open(options)) {
-                return export(checks.start(model), chosen);
+                return export(checks.start(model), chosen, options);
             }
         }
         checkArgument(model == null && job != null, "give either a MODEL or --job ID");
         try (ClusterClient client = venue.connection().open();
                 JobWatcher watcher = new JobWatcher(client)) {
-            return export(watcher.await(CompletableFuture.completedFuture(job)), chosen);
+            return export(watcher.await(CompletableFuture.completedFuture(job)), chosen, options);
         }
     }
 
-    private int export(Ticket ticket, GraphExport.Format chosen) throws IOException {
+    private int export(Ticket ticket, GraphExport.Format chosen, CheckOptions options) throws IOException {
         PrintWriter err = spec.commandLine().getErr();
         try (ExportFile file = new ExportFile(output);
                 ExportFile table = markings == null ? null : new ExportFile(markings)) {
@@ -114,11 +125,23 @@ final class ExportCommand implements Callable<Integer> {
                 err.println(TextReport.of(result, ticket.model()));
                 return result instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(result);
             }
-            long edges = write(ticket.model().get(), complete, chosen, file, table);
+            long edges = Interruption.call(
+                    deadline(options, complete), () -> write(ticket.model().get(), complete, chosen, file, table));
             err.println(Printable.line("%s: %s, %s"
                     .formatted(output, Words.count(complete.states(), "state"), Words.count(edges, "edge"))));
             return ExitCode.CLEAN;
         }
+    }
+
+    /** The writing has what a check on this machine has left of the time limit, and all of it after one on a cluster. */
+    private BooleanSupplier deadline(CheckOptions options, Result.Complete result) {
+        long limitMillis = options.timeLimitMillis();
+        if (limitMillis == 0) {
+            return () -> false;
+        }
+        long spentMillis =
+                venue.connection().isGiven() ? 0 : Math.round(result.work().seconds() * 1000);
+        return Interruption.after(Duration.ofMillis(Math.max(limitMillis - spentMillis, LEAST_WRITING_MILLIS)));
     }
 
     private long write(
@@ -126,8 +149,7 @@ final class ExportCommand implements Callable<Integer> {
             Result.Complete result,
             GraphExport.Format chosen,
             ExportFile file,
-            @Nullable ExportFile table)
-            throws IOException {
+            @Nullable ExportFile table) {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
         Limits limits = venue.limits();
         GraphExport export = new GraphExport(
@@ -141,6 +163,14 @@ final class ExportCommand implements Callable<Integer> {
             }
             file.commit();
             return edges;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        } catch (CancellationException | CompletionException failure) {
+            throw Completions.unwrap(failure) instanceof CancellationException
+                    ? new NoVerdictException(
+                            NoVerdictException.Reason.CANCELLED,
+                            "the time limit has passed before the whole graph was written")
+                    : failure;
         }
     }
 

@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.util.List;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.Failures;
+import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
 import org.reachline.concurrent.ThreadFailures;
 import org.reachline.store.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point. Whatever goes wrong ends with exit code 2 or 3, since 1 is a verdict. */
@@ -67,7 +69,7 @@ public final class Main {
                     .setErr(err)
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)
-                    .setParameterExceptionHandler((failure, given) -> Failures.reportUsage(failure, err))
+                    .setParameterExceptionHandler((failure, given) -> refuse(failure, given, err))
                     .setExecutionExceptionHandler((failure, command, parsed) -> Failures.report(failure, err))
                     .execute(arguments);
             return out.checkError()
@@ -79,6 +81,16 @@ public final class Main {
             out.flush();
             err.flush();
         }
+    }
+
+    private static int refuse(ParameterException failure, String[] arguments, PrintWriter err) {
+        int exitCode = Failures.reportUsage(failure, err);
+        try {
+            EarlierReports.replaceNamedIn(List.of(arguments));
+        } catch (IOException unreplaced) {
+            var _ = Failures.report(unreplaced, err);
+        }
+        return exitCode;
     }
 
     /** Returns the script that started this process, in a copy that no rebuild changes. */

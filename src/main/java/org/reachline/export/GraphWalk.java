@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Model;
 import org.reachline.semantics.Nets;
 import org.reachline.task.Progress;
@@ -62,7 +63,8 @@ final class GraphWalk {
                     blocks.add(new Expansion(
                             first,
                             states,
-                            CompletableFuture.supplyAsync(() -> makers.get().make(first, states), pool)));
+                            CompletableFuture.supplyAsync(
+                                    Interruption.shared(() -> makers.get().make(first, states)), pool)));
                 }
                 Expansion next = blocks.remove();
                 Consumer<Block> taker = block -> take(block, pool, inFlight);
@@ -80,8 +82,9 @@ final class GraphWalk {
     }
 
     private void take(Block block, Executor pool, int inFlight) {
+        Interruption.poll();
         int[] targets = numbers.number(block.targets());
-        texts.add(CompletableFuture.supplyAsync(() -> block.spell(writer, targets), pool));
+        texts.add(CompletableFuture.supplyAsync(Interruption.shared(() -> block.spell(writer, targets)), pool));
         edges += targets.length;
         bytes += block.bytes();
         try {
@@ -98,6 +101,7 @@ final class GraphWalk {
     private void writeAllBut(int left) throws IOException {
         while (texts.size() > left) {
             output.write(texts.remove().join());
+            Interruption.poll();
         }
     }
 }

@@ -28,9 +28,12 @@ public final class AgainstText {
         return switch (against.verdict(status)) {
             case NEW -> "NEW: " + Words.some(against.fresh());
             case UNSURE -> "UNSURE: " + doubt(against, status);
-            case NOTHING_NEW ->
-                remarks(against).map("no new finding, but "::concat).orElse("nothing new");
+            case NOTHING_NEW -> withoutNewFindings(against);
         };
+    }
+
+    private static String withoutNewFindings(Against against) {
+        return remarks(against).map("no new finding, but "::concat).orElse("nothing new");
     }
 
     /** Returns what is worth a look although it is no finding. */
@@ -53,10 +56,14 @@ public final class AgainstText {
             return "the old model is invalid, so nothing is compared";
         }
         return switch (status) {
-            case COMPLETE ->
-                against.undecided().isEmpty()
-                        ? "no longer checked: " + Words.some(against.unchecked())
-                        : "undecided: " + Words.some(against.undecided());
+            case COMPLETE -> {
+                if (!against.undecided().isEmpty()) {
+                    yield "undecided: " + Words.some(against.undecided());
+                }
+                yield against.unchecked().isEmpty()
+                        ? withoutNewFindings(against)
+                        : "no longer checked: " + Words.some(against.unchecked());
+            }
             case STOPPED -> "stopped at a known finding, so the rest is not checked";
             default -> "the check did not finish";
         };

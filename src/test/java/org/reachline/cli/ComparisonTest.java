@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
@@ -177,6 +178,33 @@ final class ComparisonTest {
                 .isEqualTo(Stream.ofNullable(remark).toList());
         assertThat(check(old, old.replace(from, to)).expect(0).out())
                 .contains(remark == null ? "nothing new" : "no new finding, but it CHECKS LESS");
+        check(old, old.replace(from, to), "--new-only").expect(remark == null ? 0 : 3);
+    }
+
+    @Test
+    void deletingAnInvariantThatTheRevisionBreaksIsNoPass() throws IOException {
+        String old = PARTS + "configuration A { instance m : Belt  invariant one : m.a + m.b <= 1 }";
+        String broken = old.replace("a = 1", "a = 2");
+        Path junit = folder.resolve("junit.xml");
+        check(old, broken, "--new-only").expect(1);
+
+        check(old, broken.replace("invariant one : m.a + m.b <= 1", ""), "--new-only", "--junit=" + junit)
+                .expect(3);
+
+        assertThat(junit).content().contains("<error message=\"UNSURE: no new finding, but it CHECKS LESS");
+    }
+
+    @Test
+    @ExpectedToFail(value = "findings are compared by name", withExceptions = AssertionError.class)
+    void aSecondCauseOfAKnownFindingIsNoPass() throws IOException {
+        String text = """
+                module Fork { place a = 1, b, c  transition x : a -> b  transition y : a -> c  %s }
+                configuration A { instance m : Fork }
+                """;
+
+        assertThat(check(text.formatted("transition back : c -> a"), text.formatted(""), "--new-only")
+                        .exitCode())
+                .isNotZero();
     }
 
     @Test

@@ -52,6 +52,18 @@ class LauncherTest {
         }
     }
 
+    @Test
+    void aJvmThatCannotStartLeavesNoEarlierJUnitReport() throws Exception {
+        Path report = Files.writeString(folder.resolve("green.xml"), "<?xml version='1.0'?><testsuites errors='0'/>");
+        Path model = Files.copy(pusher, folder.resolve("mistaken.tnces"));
+        List<String> broken = List.of("env", "REACHLINE_JAVA_OPTIONS=-Xbad", "./reachline");
+
+        launch(broken, "check", "--junit=" + report, "--junit", model).expect(3);
+
+        assertThat(report).isEmptyFile();
+        assertThat(model).hasSameTextualContentAs(pusher);
+    }
+
     @ParameterizedTest
     @CsvSource({"--memory 512m, 865", "--memory=0.5GiB, 865", "--memory 536870912, 865", "--memory 8m, 361"})
     void theHeapIsLimitedToTheMemoryAndALittleMore(String option, long mebibytes) throws Exception {

@@ -1,6 +1,7 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.checking.Ticket;
@@ -130,10 +130,10 @@ class OutputFilesTest {
     }
 
     @Test
-    @ExpectedToFail("all signs become '-', and a trace file does not say whose it is")
     void pathsThatDifferOnlyInSignsKeepTheirTraces() throws IOException {
         Path traces = folder.resolve("traces");
-        for (String name : List.of("a-b/m.tnces", "a/b/m.tnces")) {
+        assumeTrue(Files.getFileStore(folder).supportsFileAttributeView("user"));
+        for (String name : List.of("a-b/m.tnces", "a/b/m.tnces", "a/b/m.tnces", "a-b/m.tnces")) {
             local("check", "--traces", traces, write(name, Models.PUSHER)).expect(1);
         }
 
@@ -141,9 +141,6 @@ class OutputFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the file is replaced only once the command line is parsed",
-            withExceptions = AssertionError.class)
     void aUsageErrorLeavesNoEarlierJUnitFile() throws IOException {
         String green = "<testsuites errors='0'/>";
         Path junit = write("junit.xml", green);
@@ -155,7 +152,19 @@ class OutputFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the limit holds only for the check", withExceptions = AssertionError.class)
+    void aUsageErrorReplacesARealReportButNoModel() throws IOException {
+        Path model = write("m.tnces", Models.PUSHER);
+        Path junit = folder.resolve("junit.xml");
+        local("check", "--junit", junit, model).expect(1);
+
+        local("chekc", "--junit=" + junit, model).expect(2);
+        local("check", "--no-such-option", "--junit", model).expect(2);
+
+        assertThat(junit).content().contains("has not reached its end");
+        assertThat(model).hasContent(Models.PUSHER);
+    }
+
+    @Test
     void anExportThatIsStillWritingAtItsTimeLimitEnds() throws Exception {
         Path model = write("m.tnces", """
                 module Counter { place left = 39, done  transition count : left -> done }
@@ -173,7 +182,7 @@ class OutputFilesTest {
                 if (graph.read() >= 0) {
                     Thread.sleep(Duration.ofSeconds(seconds + 1));
                     graph.transferTo(OutputStream.nullOutputStream());
-                    export.get().expect(3);
+                    assertThat(export.get().expect(3).err()).contains("the time limit has passed");
                     return;
                 }
             }

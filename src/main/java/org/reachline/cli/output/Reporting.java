@@ -44,7 +44,7 @@ public final class Reporting {
             description = "Also write each counterexample as a file that replay reads.")
     private @Nullable Path traces;
 
-    @Option(names = "--junit", paramLabel = "FILE", description = "Also write the results as JUnit XML.")
+    @Option(names = EarlierReports.OPTION, paramLabel = "FILE", description = "Also write the results as JUnit XML.")
     private @Nullable Path junit;
 
     @Option(
@@ -59,13 +59,8 @@ public final class Reporting {
 
     /** Replaces an earlier JUnit file by an error, which stays if the command ends in any way before its results. */
     public void begin() throws IOException {
-        if (junit != null && OutputFile.isReplaced(junit)) {
-            try (OutputFile file = new OutputFile(junit)) {
-                Result none = new Result.Unanswered(
-                        "reachline", "", Status.FAILED, "the command has not reached its end; see its output");
-                file.stream().write(JUnitReport.toXml(List.of(JUnitReport.of(none, Reporting::noModel))));
-                file.commit();
-            }
+        if (junit != null) {
+            EarlierReports.replace(junit);
         }
     }
 
@@ -147,7 +142,7 @@ public final class Reporting {
                 junit == null ? Optional.empty() : Optional.of(JUnitReport.of(result, model)));
     }
 
-    private static Model noModel() {
+    static Model noModel() {
         throw new IllegalStateException("a result without counterexamples needs no model");
     }
 

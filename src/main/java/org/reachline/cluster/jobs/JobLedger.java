@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
@@ -56,6 +57,8 @@ public final class JobLedger {
     private final LinkedHashMap<String, LedgerEntry> entries = new LinkedHashMap<>();
     private final Map<OwnersKey, LedgerEntry> byKey = new HashMap<>();
     private final Deque<LedgerEntry> ended = new ArrayDeque<>();
+    private final ReleasedResults released =
+            new ReleasedResults(this::storedResult, job -> spec(job).sources().holdQuery());
     private Consumer<String> onEnd = _ -> {};
     private long nextSequence;
 
@@ -71,7 +74,9 @@ public final class JobLedger {
                 .forEach(job -> enter(job).accepted().complete(null));
         lead.sizes(END).keySet().stream()
                 .map(key -> requireNonNull(entries.get(key.substring(END.length()))))
-                .map(entry -> Map.entry(entry, endRecord(entry.job()).brief()))
+                .map(entry -> Map.entry(
+                        entry,
+                        Records.read(storedEnd(entry.job()), EndRecord.class).brief()))
                 .sorted(Comparator.comparingLong(end -> end.getValue().endedUptimeMillis()))
                 .forEach(end -> {
                     uptime.notBefore(end.getValue().endedUptimeMillis());
@@ -173,12 +178,21 @@ public final class JobLedger {
 
     /** Reads how a job has ended. */
     public EndRecord endRecord(JobRecord job) {
-        return Records.read(Records.get(lead, END + job.id()), EndRecord.class);
+        byte[] record = storedEnd(job);
+        EndRecord end = Records.read(record, EndRecord.class);
+        return mayHideDoubts(job, record) ? released.amended(job, end) : end;
     }
 
     /** Reads the {@link Result} of a job that has ended. */
     public Packed result(JobRecord job) {
-        return Records.read(Records.get(lead, RESULT + job.id()), Packed.class);
+        byte[] record = Records.get(lead, RESULT + job.id());
+        Packed result = Records.read(record, Packed.class);
+        return mayHideDoubts(job, record) ? released.amended(job, result) : result;
+    }
+
+    /** Returns a test that is true once a reply that begins now should read no more jobs, since they have been slow to read. */
+    public BooleanSupplier readingAllowance() {
+        return released.allowance();
     }
 
     /** Lets time pass, and forgets the jobs that are past a retention. Is to be called about twice a second. */
@@ -198,6 +212,19 @@ public final class JobLedger {
         }
     }
 
+    private byte[] storedEnd(JobRecord job) {
+        return Records.get(lead, END + job.id());
+    }
+
+    private Packed storedResult(JobRecord job) {
+        return Records.read(Records.get(lead, RESULT + job.id()), Packed.class);
+    }
+
+    private boolean mayHideDoubts(JobRecord job, byte[] record) {
+        return Records.version(record) == ReleasedResults.VERSION
+                && requireNonNull(entries.get(job.id())).ended().join().status() == Status.COMPLETE;
+    }
+
     private boolean expired(LedgerEntry entry, Duration retention) {
         return uptime.nowMillis() - entry.ended().join().endedUptimeMillis() > retention.toMillis();
     }
@@ -206,6 +233,7 @@ public final class JobLedger {
         JobRecord job = entry.job();
         byte[] record = Records.get(lead, JOB + job.id());
         entries.remove(job.id());
+        released.forget(job);
         byKey.remove(new OwnersKey(job.owner(), job.key()));
         footprint.removeJob(job, (long) record.length + entry.ended().join().bytes());
         parts.release(StoredJob.read(record).digests(), deletes);

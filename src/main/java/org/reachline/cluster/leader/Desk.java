@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.Result;
@@ -136,7 +137,7 @@ public final class Desk {
     }
 
     public CompletableFuture<JobListing> jobs(JobQuery query) {
-        return confirmed(() -> JobListing.of(ledger.newest(), query, this::view));
+        return confirmed(() -> JobListing.of(ledger.newest(), query, this::view, ledger.readingAllowance()));
     }
 
     public CompletableFuture<JobSpec> spec(String job) {
@@ -166,11 +167,12 @@ public final class Desk {
         List<String> unknown = new ArrayList<>();
         Map<String, Progress> progress = new LinkedHashMap<>();
         long bytes = 0;
+        BooleanSupplier readEnough = ledger.readingAllowance();
         for (String job : jobs) {
             LedgerEntry entry = ledger.find(job).orElse(null);
             if (entry == null) {
                 unknown.add(job);
-            } else if (entry.ended().isDone() && bytes < RESULT_BYTES_AT_ONCE) {
+            } else if (entry.ended().isDone() && bytes < RESULT_BYTES_AT_ONCE && !readEnough.getAsBoolean()) {
                 Packed result = ledger.result(entry.job());
                 ended.put(job, result);
                 bytes += result.size();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,11 @@ import org.reachline.cluster.jobs.LedgerEntry;
 public record JobListing(List<JobView> views, @Nullable Long next) {
     private static final int MOST_BYTES = 1 << 20;
 
-    static JobListing of(Stream<LedgerEntry> newest, JobQuery query, Function<LedgerEntry, JobView> viewer) {
+    static JobListing of(
+            Stream<LedgerEntry> newest,
+            JobQuery query,
+            Function<LedgerEntry, JobView> viewer,
+            BooleanSupplier readEnough) {
         List<JobView> views = new ArrayList<>();
         long bytes = 0;
         long lastSequence = Objects.requireNonNullElse(query.after(), Long.MAX_VALUE);
@@ -36,7 +41,9 @@ public record JobListing(List<JobView> views, @Nullable Long next) {
             }
             JobView view = viewer.apply(entry);
             if (query.admits(view.status())) {
-                if (views.size() == query.limit() || bytes >= MOST_BYTES) {
+                if (views.size() == query.limit()
+                        || bytes >= MOST_BYTES
+                        || (!views.isEmpty() && readEnough.getAsBoolean())) {
                     return new JobListing(views, lastSequence);
                 }
                 views.add(view);

@@ -38,7 +38,7 @@ public record Packed(byte[] bytes) {
     }
 
     /** Returns the size that the bytes declare, or a negative number if they declare none. */
-    long plainSize() {
+    public long plainSize() {
         return bytes.length == 0 ? -1 : Zstd.getFrameContentSize(bytes);
     }
 

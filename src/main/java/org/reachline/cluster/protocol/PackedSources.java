@@ -116,6 +116,14 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
         }
     }
 
+    /** Whether they are those of a query. Needs the first part. */
+    public boolean holdQuery() {
+        Questions questions = requireNonNull(parts.getFirst().content())
+                .unpack(Contents.class)
+                .questions();
+        return questions != null && questions.query() != null;
+    }
+
     private static Sources unpack(Iterator<Packed> next) {
         Contents contents = next.next().unpack(Contents.class);
         byte[] joined = Bytes.concat(Stream.generate(() -> next.next().unpack())

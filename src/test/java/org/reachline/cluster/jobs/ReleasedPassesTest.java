@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.testing.ReleasedFiles;
@@ -28,13 +27,11 @@ class ReleasedPassesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "stored results are given as they were", withExceptions = AssertionError.class)
     void aResultWithAnUndecidedTimeLockIsNoPass() throws IOException {
         assertThat(ExitCode.of(resultOf("locked.tnces"))).isEqualTo(ExitCode.NO_VERDICT);
     }
 
     @Test
-    @ExpectedToFail(value = "nothing in its result says that it is a query", withExceptions = AssertionError.class)
     void theJobOfAQueryIsNoPass() throws IOException {
         assertThat(ExitCode.of(resultOf("lamp.tnces"))).isEqualTo(ExitCode.NO_VERDICT);
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Model;
 import org.reachline.task.Share;
@@ -33,6 +34,9 @@ class PnmlTest {
     /** Each line is what a net holds beside a place with four tokens and a transition, then its states and edges. */
     static Stream<Arguments> nets() {
         return table("""
+                <arc source='a' target='t'><name value='reset' name='test'/><graphics type='curve' color='teal' weight='1' readOnly='true'><line type='double' weight='3'/></graphics></arc> | 5/4
+                <place id='b'><graphics weight='2' type='double' tokens='0' bound='1 2 3 4'><time x='1' y='1'/></graphics><note time='12:00'/></place> | 1/1
+                <place id='b'><graphics capacity='1'/></place><arc source='a' target='t'/><arc source='t' target='b'/> | 2/1
                 <arc source='a' target='t'><inscription text='2'/></arc> | 3/2
                 <arc source='a' target='t'><inscription><text>2</text><comment>two</comment></inscription></arc> | 3/2
                 <arc source='a' target='t'><inscription><graphics/></inscription></arc> | 5/4
@@ -74,6 +78,13 @@ class PnmlTest {
     static Stream<Arguments> refusals() {
         return table("""
                 <arc source='a' target='nowhere'/> | unknown node 'nowhere'
+                <arc source='a' target='t'><graphics type='inhibitor'/></arc> | inhibitor arc in a name
+                <arc source='a' target='t'><graphics><position x='1' y='2' arcKind='reset'/></graphics></arc> | special arc in a name
+                <arc source='a' target='t'><name weight='2'><text>n</text></name></arc> | weight in a name
+                <arc source='a' target='t'><graphics><inhibitor/></graphics></arc> | inhibitor arc in a name
+                <arc source='a' target='t'><graphics><attribute name='weight' value='2'/></graphics></arc> | weight in a name
+                <place id='b'><graphics tokens='3'/></place> | marking in a name
+                <transition id='u'><name delay='3'/></transition> | timed nets
                 <arc source='a' target='a'/> | does not join a place and a transition
                 <arc source='a' target='t'><toolspecific tool='e'><property><key>inhibitor</key><value>true</value></property></toolspecific></arc> | inhibitor arc in tool data
                 <arc source='a' target='t'><toolspecific tool='e'><property><name>weight</name><value>2</value></property></toolspecific></arc> | weight in tool data
@@ -211,6 +222,14 @@ class PnmlTest {
                 .hasMessageContaining("default in a DTD");
         assertThat(counts(Models.parse("<!DOCTYPE pnml [<!ATTLIST arc type CDATA #IMPLIED>]>" + SAMPLE)))
                 .isEqualTo("2/1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an unknown name cannot be told from layout", withExceptions = AssertionError.class)
+    void aWeightUnderAnUnknownNameIsNotPassedOver() {
+        String arc = "<arc source='a' target='t'><toolspecific tool='e'><gewicht>2</gewicht></toolspecific></arc>";
+
+        assertThatThrownBy(() -> Models.parse(document(NODES + arc))).isInstanceOf(ModelException.class);
     }
 
     @Test

@@ -67,6 +67,11 @@ enum Extension {
         return words.matcher(key).matches();
     }
 
+    /** Whether a setting of this name has a word as its value, as in {@code type="inhibitor"}. */
+    static boolean namesAKind(String key) {
+        return NAMES_A_KIND.test(key);
+    }
+
     /** Returns those of the settings that put this extension to use. */
     List<Setting> usesIn(List<Setting> settings) {
         return settings.stream().filter(this::isUsedBy).toList();

@@ -90,7 +90,7 @@ record Setting(String key, String value, String path, String tool) {
     }
 
     /** Returns the name that an element gives: its own, or that in {@code <property key="name">}. */
-    private static String key(Element element) {
+    static String key(Element element) {
         String own = key(element.name());
         return PAIRS.contains(own) ? statedName(element).orElse(own) : own;
     }

@@ -150,9 +150,12 @@ final class XmlCursor {
     }
 
     private Element start(LimitedTotal size) {
-        Element start = start();
-        size.spend(start.words().mapToLong(word -> word.length() + 1L).sum(), start.location());
-        return start;
+        return charged(start(), size);
+    }
+
+    private static Element charged(Element kept, LimitedTotal size) {
+        size.spend(kept.words().mapToLong(word -> word.length() + 1L).sum(), kept.location());
+        return kept;
     }
 
     private Element read(LimitedTotal size, boolean inToolData) throws XMLStreamException {
@@ -166,7 +169,7 @@ final class XmlCursor {
                 skip();
             } else if (!isToolData && Labels.isCosmetic(name())) {
                 Element cosmetic = start();
-                boolean holdsValue = readCosmetic(size, children);
+                boolean holdsValue = readCosmetic(new CosmeticWords(start.name(), name()), size, children);
                 note = holdsValue || !cosmetic.name().equals("graphics") ? cosmetic : note;
             } else {
                 children.add(read(size, isToolData));
@@ -185,7 +188,8 @@ final class XmlCursor {
     }
 
     /** Reads a part of a cosmetic label, and keeps what counts as a tool's data. Returns whether it holds a value. */
-    private boolean readCosmetic(LimitedTotal size, List<Element> toolData) throws XMLStreamException {
+    private boolean readCosmetic(CosmeticWords words, LimitedTotal size, List<Element> toolData)
+            throws XMLStreamException {
         String name = name();
         if (Labels.mayHaveStrayed(name)) {
             toolData.add(Labels.asToolData(read(size, true)));
@@ -197,11 +201,16 @@ final class XmlCursor {
         }
         Element start = start();
         Labels.refuseIfMisplaced(start);
+        if (words.isSetting(start)) {
+            toolData.add(Labels.asToolData(read(size, true)));
+            return false;
+        }
+        words.settingsIn(start).ifPresent(settings -> toolData.add(Labels.asToolData(charged(settings, size))));
         boolean isGraphics = name.equals("graphics");
         boolean holdsValue = Setting.holdsValue(start) || (isGraphics && start.hasAny(Element.VALUE_HOLDERS));
         StringBuilder text = new StringBuilder();
         while (nextChild(isGraphics ? text : null, size)) {
-            holdsValue |= readCosmetic(size, toolData);
+            holdsValue |= readCosmetic(words, size, toolData);
         }
         return holdsValue || !Element.SPACE.matchesAllOf(text);
     }

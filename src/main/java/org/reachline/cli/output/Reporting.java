@@ -33,6 +33,10 @@ import picocli.CommandLine.Option;
 
 /** The options that say how results are reported, and the loop that reports them. */
 public final class Reporting {
+    static final Supplier<Model> NO_MODEL = () -> {
+        throw new IllegalStateException("a result without counterexamples needs no model");
+    };
+
     private static final int MOST_WRITERS = 4;
 
     @Option(names = "--json", description = "Print one JSON object a model, one a line, in the order given.")
@@ -131,7 +135,7 @@ public final class Reporting {
                             Failures.asResult(result.model(), result.job(), failure)
                                     .error());
             Result failed = new Result.Unanswered(result.model(), result.job(), Status.FAILED, error);
-            return write(failed, Reporting::noModel, oneOfSeveral);
+            return write(failed, NO_MODEL, oneOfSeveral);
         }
     }
 
@@ -140,10 +144,6 @@ public final class Reporting {
                 result,
                 json ? Json.write(result) : TextReport.of(result, model) + (oneOfSeveral ? "\n" : ""),
                 junit == null ? Optional.empty() : Optional.of(JUnitReport.of(result, model)));
-    }
-
-    static Model noModel() {
-        throw new IllegalStateException("a result without counterexamples needs no model");
     }
 
     private static String summary(Multiset<Integer> exitCodes) {

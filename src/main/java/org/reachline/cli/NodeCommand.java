@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.concurrent.ThreadFailures;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -72,6 +73,8 @@ final class NodeCommand implements Callable<Integer> {
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
                 var _ = warms ? WarmUp.start(data.resolve("warm-up"), config.memoryBytes(), node::idle) : null) {
+            Runtime.getRuntime().addShutdownHook(new Thread(node::announceStop, "farewell"));
+            ThreadFailures.beforeHalt(node::announceFailure);
             new LastAddress(data).remember(self);
             log.info(
                     "{} listens on {}:{}, with {} threads and {} MiB",

@@ -1,5 +1,6 @@
 package org.reachline.concurrent;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
@@ -8,6 +9,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  */
 public final class ThreadFailures {
     private static final byte[] FULL_HEAP = "reachline: stopping: out of memory in a thread\n".getBytes(UTF_8);
+
+    private static volatile Consumer<Throwable> lastWords = _ -> {};
 
     private ThreadFailures() {}
 
@@ -20,9 +23,14 @@ public final class ThreadFailures {
             } catch (OutOfMemoryError _) {
                 System.err.write(FULL_HEAP, 0, FULL_HEAP.length);
             } finally {
-                Runtime.getRuntime().halt(exitCode);
+                haltAfterLastWords(failure, exitCode);
             }
         });
+    }
+
+    /** Sets what is done just before such a halt. It must take little time. */
+    public static void beforeHalt(Consumer<Throwable> action) {
+        lastWords = action;
     }
 
     /** Wraps a task for an executor that would swallow its failure, so that the failure counts as the thread's death. */
@@ -41,5 +49,13 @@ public final class ThreadFailures {
     public static void report(Throwable failure) {
         Thread thread = Thread.currentThread();
         thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+    }
+
+    private static void haltAfterLastWords(Throwable failure, int exitCode) {
+        try {
+            lastWords.accept(failure);
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
     }
 }

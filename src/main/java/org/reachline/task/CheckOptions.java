@@ -1,5 +1,6 @@
 package org.reachline.task;
 
+import java.math.BigDecimal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -72,6 +73,12 @@ public record CheckOptions(
     }
 
     /** How a task that has no stored result is answered. */
+    /** Returns the error of a job that has reached its time limit. */
+    public String timeLimitError() {
+        return "the time limit of "
+                + BigDecimal.valueOf(timeLimitMillis, 3).stripTrailingZeros().toPlainString() + " s has passed";
+    }
+
     public enum Method {
         AUTO,
         COMPOSE,

@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -124,7 +123,7 @@ final class JobDriver implements Job {
         JobDriver driver = new JobDriver(label, parsed, options, runner, executor, traces);
         driver.step(() -> {});
         if (options.timeLimitMillis() > 0) {
-            driver.limitTime(options.timeLimitMillis());
+            driver.limitTime(options.timeLimitMillis(), options.timeLimitError());
         }
         return driver;
     }
@@ -152,9 +151,7 @@ final class JobDriver implements Job {
         return ranOutOfHeap;
     }
 
-    private void limitTime(long millis) {
-        String error = "the time limit of "
-                + BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + " s has passed";
+    private void limitTime(long millis, String error) {
         var _ = result.thenApply(_ -> false)
                 .completeOnTimeout(true, label.millisLeftOf(millis), TimeUnit.MILLISECONDS)
                 .thenAccept(late -> {

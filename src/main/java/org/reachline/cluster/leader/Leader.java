@@ -87,6 +87,10 @@ public final class Leader {
         changed |= sessions.receive(reports, sender);
     }
 
+    public void receive(Packet.Farewell farewell) {
+        sessions.receive(farewell);
+    }
+
     /** Starts what the latest events allow, and sends the orders. */
     public void flush() {
         if (changed) {

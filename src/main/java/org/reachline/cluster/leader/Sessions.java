@@ -103,6 +103,15 @@ final class Sessions {
         return !news.isEmpty();
     }
 
+    /** Notes why a worker is about to be lost. */
+    void receive(Packet.Farewell farewell) {
+        Session session = byNumber.get(farewell.session());
+        if (session != null) {
+            LOG.info("Node {} {}", session.peer().name(), farewell.failed() ? "has broken down" : "is being stopped");
+            scheduler.hear(session.peer().name(), farewell);
+        }
+    }
+
     /** Tells whether some worker has no directory from an earlier leader to go by. */
     boolean metNewProcess() {
         return metNewProcess;

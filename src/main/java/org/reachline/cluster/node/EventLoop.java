@@ -36,6 +36,7 @@ final class EventLoop implements Environment, AutoCloseable {
 
     private final Transport transport;
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+    private final OldGeneration heap = new OldGeneration();
     private final long startNanos = System.nanoTime();
     private Optional<Thread> thread = Optional.empty();
     private volatile boolean closed;
@@ -87,13 +88,23 @@ final class EventLoop implements Environment, AutoCloseable {
 
     @Override
     public void send(Peer to, Packet packet) {
-        var _ = transport.send(to, Topic.SCHEDULE, Cbor.write(packet));
+        var _ = deliver(to, packet);
+    }
+
+    /** Completes once the packet has left this process. Any thread may call it. */
+    CompletableFuture<Void> deliver(Peer to, Packet packet) {
+        return transport.send(to, Topic.SCHEDULE, Cbor.write(packet));
     }
 
     @Override
     public CompletableFuture<Boolean> isListening(Peer node) {
         return CompletableFuture.supplyAsync(
                 () -> PortProbe.isListening(node.host(), node.port()), Thread::startVirtualThread);
+    }
+
+    @Override
+    public boolean heapFull() {
+        return heap.full();
     }
 
     @Override

@@ -1,5 +1,9 @@
 package org.reachline.cluster.node;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -40,9 +44,11 @@ import org.reachline.transport.Topic;
 public final class Node implements AutoCloseable {
     private static final String CATALOG_FOLDER = "catalog";
     private static final long POLL_MILLIS = 1_000;
+    private static final long FAREWELL_MILLIS = 300;
 
     private final Closer parts;
     private final CatalogMember catalog;
+    private final EventLoop loop;
     private final Worker worker;
     private final JobService jobs;
     private volatile boolean closed;
@@ -58,7 +64,7 @@ public final class Node implements AutoCloseable {
         catalog = own(CatalogMember.start(transport, config.data().resolve(CATALOG_FOLDER), listing(config.cluster())));
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
-        EventLoop loop = own(new EventLoop(transport));
+        loop = own(new EventLoop(transport));
         Duration retention = config.retention();
         long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
         Report.Hello hello =
@@ -123,6 +129,18 @@ public final class Node implements AutoCloseable {
         return joined;
     }
 
+    /** Tells the leader that this process was told to end, so that its work is not blamed. It waits only briefly. */
+    public void announceStop() {
+        sayFarewell(false);
+    }
+
+    /** Tells the leader that this process ends by a failure, unless its disk or network is the cause and not its work. */
+    public void announceFailure(Throwable failure) {
+        if (Throwables.getCausalChain(failure).stream().noneMatch(IOException.class::isInstance)) {
+            sayFarewell(true);
+        }
+    }
+
     @Override
     public void close() throws IOException {
         closed = true;
@@ -132,6 +150,17 @@ public final class Node implements AutoCloseable {
     private static Listing listing(ClusterFile cluster) {
         String certificate = cluster.credentials().certificate();
         return new Listing(Hashing.sha256().hashString(certificate, UTF_8).toString(), cluster.catalog());
+    }
+
+    private void sayFarewell(boolean failed) {
+        worker.sayFarewell(failed, (leader, farewell) -> {
+            try {
+                Uninterruptibles.getUninterruptibly(
+                        loop.deliver(leader, farewell), FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (ExecutionException | TimeoutException _) {
+                // The leader then takes it for a crash.
+            }
+        });
     }
 
     private void pollMembership(CompletableFuture<Void> joined) {

@@ -23,6 +23,11 @@ public interface Environment extends Executor {
     /** Tells whether a node's machine takes a connection for it, which it does even while the node stands still. */
     CompletableFuture<Boolean> isListening(Peer node);
 
+    /** Tells whether this process is about to run out of Java heap. */
+    default boolean heapFull() {
+        return false;
+    }
+
     /** Handles a future's value, or else its failure, on the one thread. */
     default <T> void when(CompletableFuture<T> future, Consumer<T> success, Consumer<Throwable> failure) {
         var _ = future.whenComplete((value, error) -> execute(() -> {

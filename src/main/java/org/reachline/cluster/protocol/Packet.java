@@ -32,6 +32,9 @@ public sealed interface Packet {
     /** From a worker to the leader. With no reports it is a heartbeat. */
     record Reports(Frame<Report> frame, Vitals vitals) implements Packet {}
 
+    /** A worker's process is about to end. It was told to, unless it has {@code failed}. */
+    record Farewell(long session, boolean failed) implements Packet {}
+
     /** From the leader to a worker. With no orders it is a heartbeat. */
     record Orders(Frame<Order> frame, Heartbeats pace) implements Packet {}
 }

@@ -9,7 +9,7 @@ import org.reachline.task.Progress;
  * @param freeDiskBytes 0 if its disk cannot be written, or {@link #DISK_HANGS}
  * @param progress of the attempts that it coordinates, by their numbers
  */
-public record Vitals(long usedMemoryBytes, long freeDiskBytes, Map<Long, Progress> progress) {
+public record Vitals(long usedMemoryBytes, long freeDiskBytes, boolean heapFull, Map<Long, Progress> progress) {
     /** The disk has not answered for so long that the node's work had better move. */
     public static final long DISK_HANGS = -1;
 }

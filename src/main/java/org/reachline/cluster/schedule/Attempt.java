@@ -15,6 +15,9 @@ final class Attempt {
     /** What its coordinator last said. */
     Progress progress = Progress.NONE;
 
+    /** Whether suspicion has left a spread run fewer nodes than it could otherwise have. */
+    boolean narrowed;
+
     private final Host coordinator;
     private List<Seat> seats = List.of();
     private int cores;

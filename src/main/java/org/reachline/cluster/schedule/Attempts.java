@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,9 +34,6 @@ final class Attempts {
 
     /** An attempt that takes longer than this to suspend is ended without its checkpoint. */
     private static final long SUSPENSION_MILLIS = 60_000;
-
-    /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
-    private static final long EXPLAINING_MILLIS = 15_000;
 
     private final Environment environment;
     private final Fleet fleet;
@@ -72,7 +71,11 @@ final class Attempts {
         Attempt attempt = seat(run, ++lastNumber, run.payer(), seats);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.retries.turn());
-        int mostNodes = run.mayTakeMoreNodes() ? usable.size() : seats.size();
+        attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
+                && seats.size() < run.spread()
+                && seats.size() < run.roomyAmong(fleet.offCatalog(usable)).size()
+                && !run.retries.keepsBreaking();
+        int mostNodes = run.mayTakeMoreNodes() || attempt.narrowed ? usable.size() : seats.size();
         AttemptSpec spec = new AttemptSpec(
                 run.payer().id(),
                 run.spec,
@@ -165,33 +168,35 @@ final class Attempts {
         return runs.all().stream().anyMatch(run -> run.suspicion.any() && run.formerHosts.contains(host));
     }
 
-    /** Restarts, on the other nodes, all that ran on a node that is gone. If its loss is {@code unexplained}, it excuses the other runs. */
-    void lose(Host host, boolean unexplained) {
+    /** Returns the jobs that pay for what runs on a node, or has just broken there. */
+    Set<Job> payersOn(Host host) {
+        return runs.all().stream()
+                .filter(run -> (run.attempt != null && host.attempts.containsKey(run.attempt))
+                        || run.brokeOn(host, environment.nowMillis()))
+                .map(Run::payer)
+                .collect(Collectors.toSet());
+    }
+
+    /** Restarts, on the other nodes, all that ran on a node that is gone. */
+    void lose(Host host, NodeLoss loss) {
         long nowMillis = environment.nowMillis();
         String cause = "node " + host.peer().name() + " was lost";
         for (Run run : List.copyOf(runs.all())) {
             Attempt attempt = run.attempt;
-            Run.Broken broken = run.broken;
-            boolean explains = broken != null
-                    && broken.hosts().contains(host)
-                    && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
-            if (explains) {
+            Run.Broken broken = run.brokeOn(host, nowMillis) ? run.broken : null;
+            if (broken != null) {
                 run.broken = null;
                 run.retries.memberLost(nowMillis);
             }
             if (attempt != null && host.attempts.containsKey(attempt)) {
-                run.suspicion.blame(
-                        nowMillis - attempt.startedMillis, attempt.seats().size() == 1, nowMillis);
+                boolean alone = attempt.seats().size() == 1;
+                run.suspicion.blame(loss, nowMillis - attempt.startedMillis, alone);
                 fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
-            } else if (broken != null && explains) {
-                run.suspicion.blame(broken.ageMillis(), false, nowMillis);
-            } else {
-                if (unexplained) {
-                    run.suspicion.excuseOne();
-                }
-                continue;
+                judge(run, cause);
+            } else if (broken != null) {
+                run.suspicion.blame(loss, broken.ageMillis(), false);
+                judge(run, cause);
             }
-            judge(run, cause);
         }
     }
 
@@ -251,7 +256,7 @@ final class Attempts {
         boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
         boolean moreNodes = run.mayTakeMoreNodes()
                 ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
-                : nodesMissing && nodes < run.spread();
+                : attempt.narrowed || (nodesMissing && nodes < run.spread());
         boolean again = run.retries.runOutOfMemory(attempt, moreNodes);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");

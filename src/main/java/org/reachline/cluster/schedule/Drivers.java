@@ -1,5 +1,8 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Collection;
+import java.util.OptionalLong;
+import org.reachline.task.CheckOptions;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -41,6 +44,11 @@ final class Drivers {
     /** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
     private static final long RETRY_ALONE_MILLIS = 3_000;
 
+    /** Past its time limit, a job waits for a driver for this long, or for a part of that limit. */
+    private static final long LEAST_GRACE_MILLIS = 1_500;
+
+    private static final int TIME_LIMIT_PER_GRACE = 12;
+
     private static final Comparator<Host> LEAST_BUSY = Comparator.<Host>comparingDouble(
                     host -> (double) host.driven.size() / host.cores())
             .thenComparingInt(host -> -host.freeCores());
@@ -70,6 +78,10 @@ final class Drivers {
 
     Optional<Job> find(String id) {
         return Optional.ofNullable(jobs.get(id));
+    }
+
+    Collection<Job> all() {
+        return jobs.values();
     }
 
     int undriven() {
@@ -124,12 +136,16 @@ final class Drivers {
         reservedUntilMillis.keySet().forEach(usable::remove);
         Set<Job> passedOver = new HashSet<>();
         for (Job job; !usable.isEmpty() && (job = next(passedOver).orElse(null)) != null; ) {
-            List<Host> allowed = job.suspicion.mayStartOn(usable, 1, fleet, environment.nowMillis());
+            List<Host> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
             Host host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
             if (host == null && allowed.size() == usable.size()) {
                 return;
             } else if (host == null) {
                 passedOver.add(job);
+                if (job.suspicion.convicted()) {
+                    // It may never be read to its end.
+                    begin(job);
+                }
                 continue;
             }
             if (failures.containsKey(job)) {
@@ -166,6 +182,24 @@ final class Drivers {
         }
     }
 
+    /** Ends the jobs that are past their time limits, and get no driver to end them with what their tasks have found. */
+    void endOverdue() {
+        long nowMillis = environment.nowMillis();
+        List<Job> overdue = owners.values().stream()
+                .flatMap(owner -> owner.undriven.stream())
+                .filter(job -> millisToTimeLimit(job) <= 0)
+                .toList();
+        for (Job job : overdue) {
+            job.overdueSinceMillis = OptionalLong.of(job.overdueSinceMillis.orElse(nowMillis));
+            CheckOptions options = job.entry.job().options();
+            long graceMillis = Math.max(LEAST_GRACE_MILLIS, options.timeLimitMillis() / TIME_LIMIT_PER_GRACE);
+            if (nowMillis - job.overdueSinceMillis.getAsLong() >= graceMillis) {
+                ledger.abandon(
+                        job.entry, Status.FAILED, options.timeLimitError() + " while the job waited for a node");
+            }
+        }
+    }
+
     /** Takes a job from a driver that has broken down, and has it driven again unless it keeps doing that. */
     void fail(Job job, String cause) {
         Host host = requireNonNull(job.driver);
@@ -177,14 +211,11 @@ final class Drivers {
         }
     }
 
-    /** Puts the jobs of a node that is gone at the front of their owners' queues. If its loss is {@code unexplained}, it excuses the other jobs. */
-    void lose(Host host, boolean unexplained) {
-        if (unexplained) {
-            jobs.values().forEach(job -> job.suspicion.excuseOne());
-        }
+    /** Puts the jobs of a node that is gone at the front of their owners' queues. */
+    void lose(Host host, NodeLoss loss) {
         for (Job job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);
-            job.suspicion.blame(environment.nowMillis() - job.drivenAtMillis, true, environment.nowMillis());
+            job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, true);
             // Tasks that are under way may yet bring it further.
             if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(run -> run.confirmed)) {
                 ledger.abandon(
@@ -264,6 +295,7 @@ final class Drivers {
         job.owner.drivenJobs++;
         job.driver = host;
         job.drives++;
+        job.overdueSinceMillis = OptionalLong.empty();
         job.drivenAtMillis = environment.nowMillis();
         job.activeAtMillis = job.drivenAtMillis;
         host.driven.add(job);

@@ -39,7 +39,7 @@ final class Fleet {
     /** A node that was lost, or that an earlier leader may have had, is expected back for this long. */
     private static final long RETURN_MILLIS = 300_000;
 
-    private final String leader;
+    private final Peer leader;
     private final SortedMap<String, Host> hosts = new TreeMap<>();
 
     private Set<String> catalog = Set.of();
@@ -49,7 +49,7 @@ final class Fleet {
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
 
-    Fleet(String leader) {
+    Fleet(Peer leader) {
         this.leader = leader;
     }
 
@@ -81,13 +81,19 @@ final class Fleet {
         return hosts.keySet().containsAll(catalog);
     }
 
-    /** Tells whether the catalog would keep its majority if it lost a member, once all are up. */
+    /** Tells whether the catalog would keep its majority if it lost one more member. */
     boolean catalogOutlivesALoss() {
-        return catalog.size() >= 3;
+        return catalog.stream().filter(hosts::containsKey).count() - 1 > catalog.size() / 2;
     }
 
     boolean leads(Host host) {
-        return host.peer().name().equals(leader);
+        return host.peer().name().equals(leader.name());
+    }
+
+    /** Names what a node shares its faults with: its machine, unless the leader shows that machine to be up. */
+    String originOf(Host host) {
+        Peer peer = host.peer();
+        return peer.machine().equals(leader.machine()) ? "node " + peer.name() : "machine " + peer.machine();
     }
 
     /** Returns those whose disk hangs, if there are others that can take their work. */

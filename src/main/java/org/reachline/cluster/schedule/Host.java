@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Optional;
+import org.reachline.cluster.protocol.Packet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,13 +26,16 @@ final class Host {
     final Map<Attempt, Integer> attempts = new LinkedHashMap<>();
 
     final Set<Job> driven = new LinkedHashSet<>();
-    Vitals vitals = new Vitals(0, Long.MAX_VALUE, Map.of());
+    Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, Map.of());
     long heardMillis;
 
     /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
 
     boolean catalogMember;
+
+    /** What its process has said of its end. */
+    Optional<Packet.Farewell> farewell = Optional.empty();
 
     Host(Report.Hello hello, Consumer<Order> orders) {
         this.hello = hello;
@@ -83,7 +88,7 @@ final class Host {
     /** Notes that an attempt has ended here. That frees its memory before the next heartbeat can say so. */
     void noteEnded() {
         if (attempts.isEmpty()) {
-            vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.progress());
+            vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.heapFull(), vitals.progress());
         }
     }
 
@@ -91,6 +96,14 @@ final class Host {
     boolean hasSuspects() {
         return driven.stream().anyMatch(job -> job.suspicion.any())
                 || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());
+    }
+
+    /** Returns why it was lost, by what it last said. */
+    NodeLoss.Cause causeOfLoss() {
+        if (farewell.map(Packet.Farewell::failed).orElse(vitals.heapFull())) {
+            return NodeLoss.Cause.FAILED;
+        }
+        return farewell.isPresent() ? NodeLoss.Cause.STOPPED : NodeLoss.Cause.UNKNOWN;
     }
 
     boolean hasDisk() {

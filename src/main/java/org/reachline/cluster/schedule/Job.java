@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.OptionalLong;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class Job {
     int drives;
 
     long drivenAtMillis;
+
+    /** Since when it has been seen to wait for a driver past its time limit. */
+    OptionalLong overdueSinceMillis = OptionalLong.empty();
 
     /** When its driver last said or was told anything. */
     long activeAtMillis;

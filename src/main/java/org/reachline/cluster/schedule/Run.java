@@ -18,6 +18,9 @@ import org.reachline.task.Progress;
 
 /** A task that jobs wait for, over all its attempts. */
 final class Run {
+    /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
+    private static final long EXPLAINING_MILLIS = 15_000;
+
     final TaskSpec spec;
     final SequencedSet<Job> waiters = new LinkedHashSet<>();
     final RetryPolicy retries = new RetryPolicy();
@@ -40,6 +43,9 @@ final class Run {
 
     /** The names of the nodes whose disks were too small for it, where others had far more room. */
     final Set<String> cramped = new HashSet<>();
+
+    /** How often it has given its nodes to another spread run. */
+    int turns;
 
     private @Nullable Sightings sightings;
 
@@ -74,6 +80,11 @@ final class Run {
         }
     }
 
+    /** Whether its latest attempt has just broken on a node, whose loss would explain that. */
+    boolean brokeOn(Host host, long nowMillis) {
+        return broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
+    }
+
     String name() {
         return spec.run();
     }
@@ -96,8 +107,8 @@ final class Run {
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
     List<Host> allowedAmong(List<Host> usable, Fleet fleet, long nowMillis) {
         return attempt == null
-                ? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis)
-                : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), fleet, nowMillis);
+                ? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis)
+                : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis);
     }
 
     Demand demand(int mostCores, long nowMillis) {

@@ -1,5 +1,8 @@
 package org.reachline.cluster.schedule;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Sets;
+import org.reachline.cluster.protocol.Packet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -37,7 +40,7 @@ public final class Scheduler {
     /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
         this.lead = lead;
-        fleet = new Fleet(lead.self().name());
+        fleet = new Fleet(lead.self());
         drivers = new Drivers(lead, fleet, replies);
         runs = new Runs(lead.checkpoints(), lead.notes(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
@@ -86,9 +89,18 @@ public final class Scheduler {
         Host host = fleet.remove(node, now());
         takeover.lose(host);
         orphans.lose(host);
-        boolean unexplained = !host.hasSuspects() && !attempts.ranSuspectsOn(host);
-        drivers.lose(host, unexplained);
-        attempts.lose(host, unexplained);
+        NodeLoss loss = lossOf(host);
+        if (!loss.stopped() && !host.hasSuspects() && !attempts.ranSuspectsOn(host)) {
+            suspicions().forEach(suspicion -> suspicion.excuse(loss));
+        }
+        suspicions().forEach(suspicion -> suspicion.witness(loss));
+        drivers.lose(host, loss);
+        attempts.lose(host, loss);
+    }
+
+    /** Notes why a worker in session is about to leave. */
+    public void hear(String node, Packet.Farewell farewell) {
+        fleet.find(node).orElseThrow().farewell = Optional.of(farewell);
     }
 
     /** Takes a frame's worth of news from a worker in session. */
@@ -124,6 +136,9 @@ public final class Scheduler {
         }
         orphans.review(drivers.driven() + drivers.undriven() > 0, now());
         drivers.review();
+        if (!takingOver) {
+            drivers.endOverdue();
+        }
         attempts.review();
         log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
     }
@@ -158,6 +173,16 @@ public final class Scheduler {
                 lead.jobs().endedJobs(),
                 waitingRuns(),
                 attempts.all().size());
+    }
+
+    private NodeLoss lossOf(Host host) {
+        boolean oneJob = Sets.union(host.driven, attempts.payersOn(host)).size() == 1;
+        return new NodeLoss(host.peer().name(), fleet.originOf(host), host.causeOfLoss(), oneJob, now());
+    }
+
+    private Stream<Suspicion> suspicions() {
+        return Stream.concat(
+                drivers.all().stream().map(job -> job.suspicion), runs.all().stream().map(run -> run.suspicion));
     }
 
     private int waitingRuns() {

@@ -1,5 +1,8 @@
 package org.reachline.cluster.schedule;
 
+import com.google.common.collect.Sets;
+import java.util.Optional;
+import java.util.stream.Stream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -12,8 +15,8 @@ import java.util.stream.Collectors;
 import org.reachline.task.Progress;
 
 /**
- * Starts the runs that must be on an exact number of nodes. They keep their groups to the end, and the allocator shares
- * the cores that they leave. Since none gives its nodes back, none starts before it is known to be needed.
+ * Starts the runs that must be on an exact number of nodes. Their groups never change while they run, and the allocator
+ * shares the cores that they leave. Since they are slow to give way, none starts before it is known to be needed.
  */
 final class SpreadRuns {
     /** How many such runs beyond its cores a node takes. */
@@ -22,8 +25,23 @@ final class SpreadRuns {
     /** One that needs its nodes' whole memory waits this long for them to fall idle. Then their searches are suspended. */
     private static final long PATIENCE_MILLIS = 15_000;
 
+    /** One that finds no room waits this long, and a search of another owner that has run as long then gives way. */
+    private static final long TURN_MILLIS = 60_000;
+
+    /** Turns among one owner's runs gain that owner little, and cost checkpoints. */
+    private static final long OWN_TURN_MILLIS = 600_000;
+
+    /** A turn doubles with each that both runs have had, so that even those which are slow to restore get further. */
+    private static final int MOST_DOUBLINGS = 10;
+
     private final Fleet fleet;
     private final Attempts attempts;
+
+    /** The run that others have given way to. It is the next to start. */
+    private Optional<Run> favoured = Optional.empty();
+
+    /** A run is to have so many of these nodes. */
+    private record Offer(List<Host> hosts, int nodes) {}
 
     SpreadRuns(Fleet fleet, Attempts attempts) {
         this.fleet = fleet;
@@ -31,32 +49,88 @@ final class SpreadRuns {
     }
 
     /**
-     * Starts needed runs until one finds no room: one that starves first, and then those of the owner who runs the fewest.
+     * Starts needed runs until one finds no room: one that starves first, and then those of the owner who runs the
+     * fewest, the longest waiting first.
      * Returns the nodes that are being cleared for the next, and must get no other work.
      */
     Set<Host> start(List<Run> waiting, List<Host> usable, long nowMillis) {
         List<Run> left = waiting.stream().filter(run -> run.confirmed).collect(Collectors.toCollection(ArrayList::new));
+        favoured = favoured.filter(left::contains);
+        widen(usable, nowMillis);
         while (!left.isEmpty()) {
             Multiset<Owner> running = HashMultiset.create();
-            attempts.all().forEach(attempt -> running.add(attempt.payer.owner));
-            Run run = Collections.min(
+            spreadAttempts().forEach(attempt -> running.add(attempt.payer.owner));
+            Run run = favoured.orElseGet(() -> Collections.min(
                     left,
                     Comparator.<Run, Boolean>comparing(one -> !starves(one, nowMillis))
-                            .thenComparingInt(one -> running.count(one.payer().owner)));
-            List<Host> hosts = place(run, usable, nowMillis);
-            if (hosts.isEmpty()) {
+                            .thenComparingInt(one -> running.count(one.payer().owner))
+                            .thenComparingLong(one -> -one.history.stateMillis(nowMillis))));
+            Offer offer = offerTo(run, usable, nowMillis);
+            List<Host> roomy = withRoom(run, offer.hosts(), nowMillis);
+            if (roomy.size() < offer.nodes()) {
+                if (offer.hosts().size() >= offer.nodes()) {
+                    makeRoom(run, Sets.difference(Set.copyOf(offer.hosts()), Set.copyOf(roomy)), running, nowMillis);
+                }
                 break;
             }
+            List<Host> hosts = roomy.subList(0, offer.nodes());
             if (starves(run, nowMillis) && !clear(hosts)) {
                 return Set.copyOf(hosts);
             }
             left.remove(run);
+            favoured = Optional.empty();
             List<Seat> seats = hosts.stream()
                     .map(host -> new Seat(host, Math.max(1, host.cores() - fixedCores(host))))
                     .toList();
             attempts.start(run, Placement.inFormerPlaces(run, seats), usable);
         }
         return Set.of();
+    }
+
+    /** Suspends the searches that had fewer nodes while under suspicion and are now cleared. They resume on all. */
+    private void widen(List<Host> usable, long nowMillis) {
+        spreadAttempts()
+                .filter(attempt -> attempt.narrowed && !attempt.run.suspicion.narrowed(nowMillis) && searches(attempt))
+                .filter(attempt -> offerTo(attempt.run, usable, nowMillis).nodes()
+                        > attempt.seats().size())
+                .forEach(attempts::suspend);
+    }
+
+    /** Suspends one search that has had its turn on these nodes, unless another is about to leave them. */
+    private void makeRoom(Run waiter, Set<Host> full, Multiset<Owner> running, long nowMillis) {
+        if (waiter.history.stateMillis(nowMillis) < TURN_MILLIS) {
+            return;
+        }
+        List<Attempt> inTheWay = spreadAttempts()
+                .filter(attempt -> attempt.hosts().stream().anyMatch(full::contains))
+                .toList();
+        if (inTheWay.stream().anyMatch(Attempt::suspended)) {
+            return;
+        }
+        inTheWay.stream()
+                .filter(attempt -> searches(attempt)
+                        && nowMillis - attempt.startedMillis >= turnMillis(attempt, waiter, running))
+                .max(Comparator.<Attempt>comparingInt(attempt -> running.count(attempt.payer.owner))
+                        .thenComparingLong(attempt -> -attempt.startedMillis))
+                .ifPresent(attempt -> {
+                    attempts.suspend(attempt);
+                    attempt.run.turns++;
+                    favoured = Optional.of(waiter);
+                });
+    }
+
+    private static long turnMillis(Attempt attempt, Run waiter, Multiset<Owner> running) {
+        boolean fairer = running.count(attempt.payer.owner) > running.count(waiter.payer().owner);
+        int doublings = Math.min(MOST_DOUBLINGS, Math.min(attempt.run.turns, waiter.turns));
+        return (fairer ? TURN_MILLIS : OWN_TURN_MILLIS) << doublings;
+    }
+
+    private Stream<Attempt> spreadAttempts() {
+        return attempts.all().stream().filter(attempt -> attempt.run.spread() > 0);
+    }
+
+    private static boolean searches(Attempt attempt) {
+        return !attempt.suspended() && attempt.progress.phase() == Progress.Phase.SEARCHING;
     }
 
     private static boolean starves(Run run, long nowMillis) {
@@ -67,7 +141,7 @@ final class SpreadRuns {
     private boolean clear(List<Host> hosts) {
         List<Attempt> searches = hosts.stream()
                 .flatMap(host -> host.attempts.keySet().stream())
-                .filter(attempt -> attempt.suspended() || attempt.progress.phase() == Progress.Phase.SEARCHING)
+                .filter(attempt -> attempt.suspended() || searches(attempt))
                 .distinct()
                 .toList();
         searches.stream().filter(attempt -> !attempt.suspended()).forEach(attempts::suspend);
@@ -75,29 +149,30 @@ final class SpreadRuns {
     }
 
     /** A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last. */
-    private List<Host> place(Run run, List<Host> usable, long nowMillis) {
+    private Offer offerTo(Run run, List<Host> usable, long nowMillis) {
+        List<Host> hanging = fleet.toRelieve();
         int plainNodes = run.roomyAmong(fleet.offCatalog(fleet.withDisk())).size();
         int nodes = Math.min(
                 run.retries.keepsBreaking() ? 1 : run.spread(),
-                run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size());
-        List<Host> candidates =
-                run.roomyAmong(nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis));
-        if (run.suspicion.confined()) {
-            candidates = run.allowedAmong(usable, fleet, nowMillis);
-            nodes = Math.min(nodes, candidates.size());
+                run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size() - hanging.size());
+        if (run.suspicion.narrowed(nowMillis)) {
+            List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
+            return new Offer(allowed, Math.min(nodes, allowed.size()));
         }
-        // The nodes that are being cleared must stay the same, so their load has no say.
-        List<Host> hosts = starves(run, nowMillis)
-                ? candidates.stream()
-                        .filter(host -> host.attempts.keySet().stream().allMatch(attempt -> attempt.run.spread() == 0))
-                        .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
-                                .thenComparingLong(host -> -host.memoryBytes()))
-                        .toList()
-                : withRoom(run, candidates);
-        return hosts.size() < nodes ? List.of() : hosts.subList(0, nodes);
+        List<Host> hosts = new ArrayList<>(nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis));
+        hosts.removeAll(hanging);
+        return new Offer(run.roomyAmong(hosts), nodes);
     }
 
-    private static List<Host> withRoom(Run run, List<Host> candidates) {
+    private static List<Host> withRoom(Run run, List<Host> candidates, long nowMillis) {
+        if (starves(run, nowMillis)) {
+            // The nodes that are being cleared must stay the same, so their load has no say.
+            return candidates.stream()
+                    .filter(host -> host.attempts.keySet().stream().allMatch(attempt -> attempt.run.spread() == 0))
+                    .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
+                            .thenComparingLong(host -> -host.memoryBytes()))
+                    .toList();
+        }
         boolean alone = run.retries.coresForMemory() > 0;
         return Placement.preferredBy(run, candidates).stream()
                 .filter(host -> alone ? host.heldCores == 0 : fixedCores(host) < host.cores() + OVERBOOKING)

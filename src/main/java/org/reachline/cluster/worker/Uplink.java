@@ -30,7 +30,7 @@ final class Uplink {
     private final MemberLinks members;
     private Channel<Report> channel;
     private Heartbeats pace = Heartbeats.BRISK;
-    private @Nullable Peer leader;
+    private volatile Optional<Packet.Offer> latestOffer = Optional.empty();
     private @Nullable String misfit;
     private long heardMillis;
     private long complainAtMillis = Long.MIN_VALUE;
@@ -47,7 +47,12 @@ final class Uplink {
 
     /** Returns the leader that it hears, if any. */
     Optional<Peer> leader() {
-        return Optional.ofNullable(leader).filter(_ -> environment.nowMillis() - heardMillis < pace.leaderlessMillis());
+        return latestOffer.map(Packet.Offer::leader).filter(_ -> environment.nowMillis() - heardMillis < pace.leaderlessMillis());
+    }
+
+    /** Returns the offer of its latest session. Any thread may ask. */
+    Optional<Packet.Offer> latestOffer() {
+        return latestOffer;
     }
 
     void learnMembers(List<Peer> current) {
@@ -86,7 +91,7 @@ final class Uplink {
         }
         LOG.info("Following the leader {}", offer.leader().name());
         channel = new Channel<>(offer.session());
-        leader = offer.leader();
+        latestOffer = Optional.of(offer);
         misfit = null;
         heardMillis = environment.nowMillis();
         members.found();

@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import java.util.function.BiConsumer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,12 @@ public final class Worker {
     /** Whether the node neither drives, coordinates nor explores anything. Any thread may ask. */
     public boolean idle() {
         return !holdsWork && engine.usedMemoryBytes() == 0;
+    }
+
+    /** Has the leader told, if there ever was one, why this process ends. Any thread may call it. */
+    public void sayFarewell(boolean failed, BiConsumer<Peer, Packet> post) {
+        uplink.latestOffer()
+                .ifPresent(offer -> post.accept(offer.leader(), new Packet.Farewell(offer.session(), failed)));
     }
 
     public void receive(Packet.Referral referral) {
@@ -140,6 +147,6 @@ public final class Worker {
     private Vitals vitals() {
         Map<Long, Progress> progress = new TreeMap<>();
         attempts.forEach((number, attempt) -> progress.put(number, attempt.progress()));
-        return new Vitals(engine.usedMemoryBytes(), engine.freeDiskBytes(), progress);
+        return new Vitals(engine.usedMemoryBytes(), engine.freeDiskBytes(), environment.heapFull(), progress);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -73,26 +74,53 @@ class CrashingNodesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 7, 20})
+    @ValueSource(ints = {3, 4, 5, 7, 20})
     void aTaskThatEndsItsNodesTakesAtMostOneMember(int nodes) {
-        Simulation cluster = Simulation.settled(nodes);
-        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
-        for (int second = 0; second < 1_800; second++) {
-            cluster.time.pass(1_000);
-            if (cluster.attempts.getLast().running()) {
-                coordinator(cluster).kill();
-            }
-        }
-
-        assertThat(cluster.members)
-                .filteredOn(member -> !cluster.node(member).life().alive())
-                .hasSizeLessThan(2);
+        assertThat(membersLost(nodes, SimulatedNode::breakDown)).isLessThan(2);
     }
 
     @Test
-    @ExpectedToFail("the first retry does not wait, and on three nodes it is on a second member")
-    void aTaskThatEndsItsNodesLeavesAClusterOfThreeItsMajority() {
-        aTaskThatEndsItsNodesTakesAtMostOneMember(3);
+    void aTaskThatFillsTheHeapOfItsNodesTakesAtMostOneMember() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 200, node -> {
+            node.heapFull = true;
+            cluster.time.pass(1_000);
+            node.kill();
+        });
+
+        assertThat(deadMembers(cluster)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like crashes, which must hold up no job", withExceptions = AssertionError.class)
+    void aTaskThatEndsItsNodesWithoutASignTakesAtMostOneMember() {
+        assertThat(membersLost(5, SimulatedNode::kill)).isLessThan(2);
+    }
+
+    @Test
+    void aTaskThatEndsItsNodesWithoutASignLeavesTheMajorityIfTheyAreRestarted() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 600, node -> {
+            node.kill();
+            assertThat(deadMembers(cluster)).isLessThan(2);
+            cluster.time.after(20_000, node::restart);
+        });
+
+        assertThat(cluster.attempts).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a first attempt may have every member", withExceptions = AssertionError.class)
+    void aTaskThatEndsItsWholeGroupLeavesTheMajority() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e9)));
+        cluster.time.pass(20_000);
+        List.copyOf(cluster.attempts.getLast().group.members())
+                .forEach(member -> member.node().breakDown());
+
+        assertThat(deadMembers(cluster)).isLessThan(2);
     }
 
     @Test
@@ -102,7 +130,7 @@ class CrashingNodesTest {
         cluster.submit("ann", CheckOptions.DEFAULT, List.of());
         for (int second = 0; second < 600; second++) {
             cluster.time.pass(1_000);
-            cluster.nodes.stream().filter(node -> node.drives > 0).forEach(SimulatedNode::kill);
+            cluster.nodes.stream().filter(node -> node.drives > 0 && node.life().alive()).forEach(SimulatedNode::breakDown);
         }
         SimulatedClient other = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e3)));
 
@@ -128,6 +156,53 @@ class CrashingNodesTest {
                 .hasSize(30)
                 .noneMatch(attempt -> cluster.members.contains(
                         attempt.spec.members().getFirst().peer()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "crashes that follow a task count against it", withExceptions = AssertionError.class)
+    void aTaskOutlastsAnyNumberOfCrashesWithoutProgress() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 1_800, SimulatedNode::restart);
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "60 broken attempts use up its allowance", withExceptions = AssertionError.class)
+    void aTaskOutlastsAnyNumberOfBrokenAttemptsWithoutProgress() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        for (int breaks = 0; breaks < 70; breaks++) {
+            cluster.time.pass(10_000);
+            cluster.attempts.getLast().ending().complete(new TaskEnding.Interrupted("a link broke"));
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    private static long membersLost(int nodes, Consumer<SimulatedNode> ending) {
+        Simulation cluster = Simulation.settled(nodes);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 1_800, ending);
+        return deadMembers(cluster);
+    }
+
+    private static void endCoordinators(Simulation cluster, int seconds, Consumer<SimulatedNode> ending) {
+        for (int second = 0; second < seconds; second++) {
+            cluster.time.pass(1_000);
+            if (cluster.attempts.getLast().running()) {
+                ending.accept(coordinator(cluster));
+            }
+        }
+    }
+
+    private static long deadMembers(Simulation cluster) {
+        return cluster.members.stream()
+                .filter(member -> !cluster.node(member).life().alive())
+                .count();
     }
 
     private static SimulatedNode coordinator(Simulation cluster) {

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -310,7 +309,6 @@ class SchedulingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each loss counts against the job", withExceptions = AssertionError.class)
     void aJobGoesOnAfterTheNodesOfOneMachineHaveStoppedInTurn() {
         Simulation cluster = Simulation.settled(6);
         SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 2e8)));

@@ -25,6 +25,7 @@ final class SimulatedNode {
     final Set<String> storedRuns = new HashSet<>();
     boolean diskFull;
     boolean diskHangs;
+    boolean heapFull;
     long freeDiskBytes = Long.MAX_VALUE;
     double processorSpeed = 1;
 
@@ -76,6 +77,16 @@ final class SimulatedNode {
         life.hungUp = true;
     }
 
+    /** Ends the process as a signal to stop does. */
+    void stop() {
+        killAfterFarewell(false);
+    }
+
+    /** Ends the process as the failure of one of its threads does. */
+    void breakDown() {
+        killAfterFarewell(true);
+    }
+
     void restart() {
         crash();
         life = new Life();
@@ -85,6 +96,13 @@ final class SimulatedNode {
         life.pausedUntilMillis = Math.max(life.pausedUntilMillis, simulation.time.nowMillis() + millis);
     }
 
+    private void killAfterFarewell(boolean failed) {
+        life.worker.sayFarewell(failed, life::send);
+        crash();
+        simulation.time.pass(10);
+        kill();
+    }
+
     /** One process. Its events run in order, and not while it is paused. */
     final class Life implements Environment {
         final Roles roles;
@@ -92,6 +110,7 @@ final class SimulatedNode {
         /** The threads that each attempt has here. */
         final Map<SimulatedAttempt, Integer> seated = new HashMap<>();
 
+        private final Worker worker;
         private final Queue<Runnable> ready = new ArrayDeque<>();
         private boolean alive = true;
         private long pausedUntilMillis;
@@ -100,7 +119,7 @@ final class SimulatedNode {
         private boolean hungUp;
 
         private Life() {
-            Worker worker = new Worker(
+            worker = new Worker(
                     new Report.Hello(peer, threads, memoryBytes(), release, retentionMillis),
                     simulation.members,
                     simulation.time.random.nextLong(),
@@ -175,6 +194,11 @@ final class SimulatedNode {
         @Override
         public long wallMillis() {
             return nowMillis();
+        }
+
+        @Override
+        public boolean heapFull() {
+            return heapFull;
         }
 
         @Override

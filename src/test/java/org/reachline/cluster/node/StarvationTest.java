@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.schedule.Estimate;
@@ -75,7 +74,6 @@ class StarvationTest {
     }
 
     @Test
-    @ExpectedToFail("spread tasks keep their nodes to the end")
     void aSpreadTaskGetsATurnBesideAnotherOwnersEndlessOnes() {
         Simulation cluster = Simulation.settled(2);
         cluster.submit(
@@ -86,6 +84,44 @@ class StarvationTest {
         SimulatedClient small = cluster.submit("ada", options(2), List.of(SimulatedTask.of(9, 1e3)));
 
         assertThat(cluster.time.runUntil(small::done, 300_000)).isTrue();
+    }
+
+    @Test
+    void aSpreadTaskThatNeedsTheWholeMemoryGetsItsTurnBesideEndlessOnes() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit("bob", options(2), List.of(endless(0), endless(1)));
+        SimulatedClient large = cluster.submit("ada", options(2), List.of(SimulatedTask.of(9, 1e7)));
+        cluster.time.pass(2_000);
+        attemptsAt(cluster, 9)
+                .getLast()
+                .ending()
+                .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+
+        assertThat(cluster.time.runUntil(large::done, 120_000)).isTrue();
+        assertThat(large.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void spreadTasksOfOneOwnerTakeTurnsOnExactlyTheirNodesAndLoseNoWork() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit(
+                "bob",
+                options(2),
+                IntStream.range(0, 4).mapToObj(StarvationTest::endless).toList());
+        cluster.time.pass(1_000);
+        SimulatedClient small = cluster.submit("bob", options(2), List.of(SimulatedTask.of(9, 1e3)));
+
+        assertThat(cluster.time.runUntil(small::done, 700_000)).isTrue();
+        cluster.time.pass(1_000);
+        assertThat(cluster.attempts)
+                .hasSize(6)
+                .allMatch(attempt -> attempt.spec.members().size() == 2);
+        SimulatedAttempt resumed = cluster.attempts.getLast();
+        assertThat(resumed.resumedStates)
+                .isEqualTo(attemptsAt(cluster, resumed.task.id())
+                        .getFirst()
+                        .progress()
+                        .states());
     }
 
     @Test

@@ -1,0 +1,26 @@
+package org.reachline.cluster.schedule;
+
+/**
+ * What is known of the loss of a node.
+ *
+ * @param origin what may be at fault in place of its work: its machine, or only the node if the leader runs there too
+ * @param oneJob whether all its work was for one job
+ */
+record NodeLoss(String node, String origin, Cause cause, boolean oneJob, long atMillis) {
+    enum Cause {
+        /** Its process was told to end. */
+        STOPPED,
+        /** Its process broke down, as its last words or its full heap show. */
+        FAILED,
+        /** A kill, a power cut and a partition look alike. */
+        UNKNOWN
+    }
+
+    boolean failed() {
+        return cause == Cause.FAILED;
+    }
+
+    boolean stopped() {
+        return cause == Cause.STOPPED;
+    }
+}

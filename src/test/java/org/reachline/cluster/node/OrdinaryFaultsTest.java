@@ -1,0 +1,174 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.task.CheckOptions;
+import org.reachline.transport.Peer;
+
+/** Shutdowns, restarts and bad nodes hold up no job, and what is held for a reason keeps its limits and gets its nodes back. */
+class OrdinaryFaultsTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    @Test
+    void theNodesOfOneMachineThatAreKilledInTurnCountAsOneLoss() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedNode member = cluster.nodes.getLast();
+        List<SimulatedNode> workers = IntStream.range(3, 6)
+                .mapToObj(id -> cluster.addNode(new Peer("node-" + id, "host", id, member.peer.machine()), 1))
+                .toList();
+        submitWide(cluster, 0);
+        member.kill();
+        for (SimulatedNode worker : workers) {
+            cluster.time.pass(1_000);
+            worker.kill();
+        }
+        cluster.time.pass(2_000);
+
+        assertThat(cluster.attempts.getLast().running()).isTrue();
+        assertThat(cluster.attempts.getLast().group.cores()).isEqualTo(2);
+    }
+
+    @Test
+    void nodesThatAreToldToStopAreHeldAgainstNoJob() {
+        Simulation cluster = Simulation.settled(10);
+        submitWide(cluster, 0);
+        for (SimulatedNode node : cluster.nodes.subList(2, 10)) {
+            node.stop();
+            cluster.time.pass(1_000);
+        }
+
+        assertThat(cluster.attempts.getLast().running()).isTrue();
+        assertThat(cluster.attempts.getLast().group.cores()).isEqualTo(2);
+    }
+
+    @Test
+    void aJobGoesOnThoughEachNodeThatItMovedToWasKilled() {
+        Simulation cluster = Simulation.settled(10);
+        SimulatedClient client = cluster.submit("ann", options(0, 0), List.of(SimulatedTask.composition(0, 60)));
+        while (cluster.members.stream()
+                .allMatch(member -> cluster.node(member).life().alive())) {
+            cluster.time.pass(1_000);
+            if (cluster.attempts.getLast().running()) {
+                coordinator(cluster).kill();
+            }
+        }
+        cluster.finish(200_000);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 4", "true, 4"})
+    void aJobEndsBesideANodeThatKeepsRestarting(boolean toldToStop, int spread) {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedClient client = cluster.submit("ann", options(spread, 0), List.of(SimulatedTask.of(0, 1e8)));
+        SimulatedNode flapping = cluster.nodes.getLast();
+        for (int restarts = 0; restarts < 100 && !client.done(); restarts++) {
+            cluster.time.pass(2_000);
+            if (toldToStop) {
+                flapping.stop();
+            }
+            flapping.restart();
+        }
+
+        assertThat(client.done()).isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 10_000})
+    void theTimeLimitEndsAJobThatGetsNoDriver(long readingMillis) {
+        Simulation cluster = Simulation.settled(3);
+        cluster.catalog.elect(cluster.members.getLast());
+        cluster.time.pass(10_000);
+        cluster.readingMillis = readingMillis;
+        SimulatedClient client = cluster.submit("ann", options(0, 20_000), List.of(SimulatedTask.composition(0, 60)));
+        cluster.time.pass(2_000);
+        cluster.nodes.stream()
+                .filter(node -> node.drives > 0)
+                .findFirst()
+                .orElseThrow()
+                .breakDown();
+        cluster.finish(23_000);
+
+        assertThat(((Result.Unanswered) client.result()).error())
+                .isEqualTo("the time limit of 20 s has passed while the job waited for a node");
+    }
+
+    @Test
+    void aSpreadTaskKeepsItsNumberOfNodesAfterTwoCrashes() {
+        Simulation cluster = Simulation.settled(6);
+        submitWide(cluster, 4);
+        for (int crashes = 0; crashes < 2; crashes++) {
+            cluster.nodes.get(3 + crashes).kill();
+            cluster.time.pass(1_000);
+        }
+
+        assertThat(cluster.attempts)
+                .hasSize(3)
+                .allMatch(attempt -> attempt.spec.members().size() == 4);
+    }
+
+    @Test
+    void aSpreadTaskGetsItsNodesBackOnceItIsCleared() {
+        Simulation cluster = Simulation.settled(5);
+        submitWide(cluster, 4);
+        cluster.nodes.getLast().breakDown();
+        cluster.time.pass(1_000);
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(1);
+
+        cluster.time.pass(15_000);
+
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(4);
+    }
+
+    @Test
+    void aSpreadTaskGetsItsNodesBackIfItNeedsTheirMemory() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedClient client = cluster.submit(
+                "ann", options(4, 0), List.of(SimulatedTask.of(0, 3.3e6).withBytesPerState(2_500)));
+        cluster.time.pass(500);
+        cluster.nodes.getLast().breakDown();
+        cluster.nodes.getLast().restart();
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    @Test
+    void aSpreadTaskDoesWithoutANodeWhoseDiskHangs() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.nodes.getLast().diskHangs = true;
+        cluster.time.pass(1_000);
+        cluster.submit("ann", options(4, 0), List.of(SimulatedTask.of(0, 1e7)));
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(cluster.attempts)
+                .singleElement()
+                .matches(attempt -> attempt.spec.members().size() == 3);
+    }
+
+    private static void submitWide(Simulation cluster, int spread) {
+        cluster.time.pass(1_000);
+        cluster.submit("ann", options(spread, 0), List.of(SimulatedTask.of(0, 1e9).forecast(1)));
+        cluster.time.pass(2_000);
+    }
+
+    private static SimulatedNode coordinator(Simulation cluster) {
+        return cluster.node(cluster.attempts.getLast().spec.members().getFirst().peer());
+    }
+
+    private static CheckOptions options(int spread, long timeLimitMillis) {
+        return new CheckOptions(
+                false, CheckOptions.Method.AUTO, spread, Long.MAX_VALUE, false, 5_000, timeLimitMillis, false);
+    }
+}

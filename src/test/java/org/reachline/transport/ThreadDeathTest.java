@@ -29,7 +29,7 @@ class ThreadDeathTest {
         try {
             assertThat(process.waitFor()).isEqualTo(3);
             assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-                    .contains("reachline: stopping: the thread " + kind, "injected");
+                    .contains("reachline: stopping: the thread " + kind, "injected", "last words on injected");
         } finally {
             process.destroyForcibly();
         }
@@ -40,6 +40,10 @@ class ThreadDeathTest {
 
         public static void main(String[] arguments) throws InterruptedException {
             ThreadFailures.haltOnDeath(3);
+            ThreadFailures.beforeHalt(failure -> {
+                System.err.println("last words on " + failure.getMessage());
+                throw new IllegalStateException("these may fail too");
+            });
             String kind = arguments[0];
             Runnable task = () -> {
                 // A message that overflows the stack of its handler is only dropped.

@@ -157,6 +157,26 @@ class OrdinaryFaultsTest {
                 .matches(attempt -> attempt.spec.members().size() == 3);
     }
 
+    @Test
+    void aSpeculativeTaskThatANewDriverDoesNotAskForIsWithdrawn() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedTask needless = SimulatedTask.search(1, 1_000, 1).neverEntered();
+        cluster.submit("ann", options(0, 0), List.of(SimulatedTask.search(0, 1_000, 1), needless));
+        assertThat(cluster.time.runUntil(() -> cluster.attempts.size() == 2, 1_000))
+                .isTrue();
+        cluster.speculating = false;
+        cluster.nodes.stream().filter(node -> node.drives > 0).toList().forEach(SimulatedNode::restart);
+        cluster.time.pass(20_000);
+        assertThat(cluster.attempts).filteredOn(SimulatedAttempt::running).hasSize(2);
+
+        cluster.time.pass(60_000);
+
+        assertThat(cluster.attempts)
+                .filteredOn(SimulatedAttempt::running)
+                .singleElement()
+                .matches(attempt -> attempt.task.entered());
+    }
+
     private static void submitWide(Simulation cluster, int spread) {
         cluster.time.pass(1_000);
         cluster.submit("ann", options(spread, 0), List.of(SimulatedTask.of(0, 1e9).forecast(1)));

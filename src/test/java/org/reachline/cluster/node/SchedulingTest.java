@@ -41,7 +41,7 @@ class SchedulingTest {
         cluster.time.pass(20_000);
         SimulatedClient other = cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e8));
         cluster.finish(HOUR_MILLIS);
-        assertThat(other.tookMillis()).as("13 s on a third of an equal share").isLessThan(20_000);
+        assertThat(other.tookMillis()).isLessThan(15_000);
         assertThat(cluster.attempts).hasSize(2);
         assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(99);
     }
@@ -278,7 +278,7 @@ class SchedulingTest {
         Simulation cluster = Simulation.settled(8);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 100_000_000, 0, 1, 120, Estimate.UNKNOWN, true)));
         cluster.finish(HOUR_MILLIS);
-        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() >= 6);
+        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 6);
     }
 
     @Test

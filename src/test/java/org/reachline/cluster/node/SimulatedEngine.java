@@ -93,6 +93,9 @@ final class SimulatedEngine implements Engine {
     private CompletableFuture<JobEnding> pursue(JobSpec job, TaskRequests requests) {
         List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
         for (SimulatedTask task : Cbor.read(job.unpack().sources().files().get("main"), SimulatedTask[].class)) {
+            if (!task.entered() && !simulation.speculating) {
+                continue;
+            }
             TaskSpec spec = TaskSpec.of(
                     Cbor.write(task), job.options(), job.options().reuse() ? "" : job.id(), task.estimate());
             CompletableFuture<Order.Reply> reply = requests.ask(spec, task.entered());

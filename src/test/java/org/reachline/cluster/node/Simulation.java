@@ -48,6 +48,9 @@ final class Simulation {
     /** The processor time that a driver takes to read its model. */
     long readingMillis;
 
+    /** Whether drivers ask for tasks that they will not need. One that finds other answers in the store knows better. */
+    boolean speculating = true;
+
     boolean fenced = true;
     long packets;
 

@@ -293,11 +293,7 @@ final class Drivers {
     private void assign(Job job, Host host) {
         dequeue(job);
         job.owner.drivenJobs++;
-        job.driver = host;
-        job.drives++;
-        job.overdueSinceMillis = OptionalLong.empty();
-        job.drivenAtMillis = environment.nowMillis();
-        job.activeAtMillis = job.drivenAtMillis;
+        job.driveOn(host, environment.nowMillis());
         host.driven.add(job);
     }
 

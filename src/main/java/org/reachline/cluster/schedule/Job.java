@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -10,6 +12,9 @@ import org.reachline.task.Progress;
 
 /** An unfinished job. What it has asked for outlives its driver. */
 final class Job {
+    /** A driver asks for all tasks that it may need as soon as it has looked for their answers in the store. */
+    private static final long ASKING_MILLIS = 60_000;
+
     final LedgerEntry entry;
     final Owner owner;
     final Set<Run> awaited = new LinkedHashSet<>();
@@ -35,6 +40,11 @@ final class Job {
 
     long answeredStates;
 
+    /** The runs that its present driver has asked for. */
+    private final Set<String> asked = new HashSet<>();
+
+    private long askedAtMillis;
+
     Job(LedgerEntry entry, Owner owner) {
         this.entry = entry;
         this.owner = owner;
@@ -46,6 +56,30 @@ final class Job {
 
     long sequence() {
         return entry.job().sequence();
+    }
+
+    void driveOn(Host host, long nowMillis) {
+        driver = host;
+        drives++;
+        overdueSinceMillis = OptionalLong.empty();
+        drivenAtMillis = nowMillis;
+        activeAtMillis = nowMillis;
+        asked.clear();
+    }
+
+    void noteAsk(String run, long nowMillis) {
+        asked.add(run);
+        askedAtMillis = nowMillis;
+    }
+
+    /** Returns the speculative runs that only an earlier driver has asked for. The present one cannot withdraw from them. */
+    List<Run> leftovers(long nowMillis) {
+        if (driver == null || asked.isEmpty() || nowMillis - askedAtMillis < ASKING_MILLIS) {
+            return List.of();
+        }
+        return awaited.stream()
+                .filter(run -> !run.confirmed && !asked.contains(run.name()))
+                .toList();
     }
 
     void reply(Order.Reply reply) {

@@ -138,6 +138,7 @@ public final class Scheduler {
         drivers.review();
         if (!takingOver) {
             drivers.endOverdue();
+            drivers.all().forEach(job -> job.leftovers(now()).forEach(run -> withdraw(job, run)));
         }
         attempts.review();
         log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
@@ -228,7 +229,8 @@ public final class Scheduler {
 
     private void handleJob(Job job, Report.OfJob report) {
         job.activeAtMillis = now();
-        if (report instanceof Report.Ask) {
+        if (report instanceof Report.Ask ask) {
+            job.noteAsk(ask.task().run(), now());
             drivers.begin(job);
         }
         switch (report) {

@@ -40,8 +40,11 @@ class SchedulingTest {
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 1e10));
         cluster.time.pass(20_000);
         SimulatedClient other = cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e8));
+        cluster.time.pass(2_000);
+        SimulatedAttempt newcomer = cluster.attempts.getLast();
+        assertThat(newcomer.group.grantedCores()).as("a third of an equal share").isEqualTo(16);
         cluster.finish(HOUR_MILLIS);
-        assertThat(other.tookMillis()).isLessThan(15_000);
+        assertThat(other.tookMillis()).isLessThan((long) newcomer.task.millisOn(16) + 4_500);
         assertThat(cluster.attempts).hasSize(2);
         assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(99);
     }
@@ -275,10 +278,13 @@ class SchedulingTest {
 
     @Test
     void aNarrowTaskGrowsForItsMemoryBeforeThatRunsOut() {
-        Simulation cluster = Simulation.settled(8);
+        Simulation cluster = Simulation.settled(20);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 100_000_000, 0, 1, 120, Estimate.UNKNOWN, true)));
         cluster.finish(HOUR_MILLIS);
-        assertThat(cluster.attempts).singleElement().matches(attempt -> attempt.group.cores() == 6);
+        assertThat(cluster.attempts)
+                .singleElement()
+                .as("the fewest on which the fullest member is under 70 percent full")
+                .matches(attempt -> attempt.group.cores() == 9);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.concurrent.ThreadFailures;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.process.HeapWatch;
+import org.reachline.concurrent.ThreadFailures;
 import org.reachline.transport.Peer;
 import org.reachline.warmup.MemberWarmUp;
 import org.reachline.warmup.WarmUp;

@@ -1,7 +1,8 @@
 package org.reachline.concurrent;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.function.Consumer;
 
 /**
  * Ends the process when one of its threads dies. A node that went on without that thread would look alive and never

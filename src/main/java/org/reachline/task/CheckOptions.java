@@ -1,9 +1,9 @@
 package org.reachline.task;
 
-import java.math.BigDecimal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.math.BigDecimal;
 import java.util.List;
 
 /**
@@ -72,13 +72,13 @@ public record CheckOptions(
         return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);
     }
 
-    /** How a task that has no stored result is answered. */
     /** Returns the error of a job that has reached its time limit. */
     public String timeLimitError() {
         return "the time limit of "
                 + BigDecimal.valueOf(timeLimitMillis, 3).stripTrailingZeros().toPlainString() + " s has passed";
     }
 
+    /** How a task that has no stored result is answered. */
     public enum Method {
         AUTO,
         COMPOSE,

@@ -62,7 +62,8 @@ final class Roles {
                 term.ifPresentOrElse(held -> held.leader().receive(seek, sender), () -> refer(seek, sender));
             case Packet.Reports reports ->
                 asLeader(() -> term.ifPresent(held -> held.leader().receive(reports, sender)));
-            case Packet.Farewell farewell -> term.ifPresent(held -> held.leader().receive(farewell));
+            case Packet.Farewell farewell ->
+                term.ifPresent(held -> held.leader().receive(farewell));
             case Packet.Referral referral -> worker.receive(referral);
             case Packet.NameTaken refusal -> worker.receive(refusal);
             case Packet.OtherRelease refusal -> worker.receive(refusal);

@@ -1,7 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;

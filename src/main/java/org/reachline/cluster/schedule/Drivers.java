@@ -1,11 +1,9 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Collection;
-import java.util.OptionalLong;
-import org.reachline.task.CheckOptions;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.check.Status;
@@ -23,6 +22,7 @@ import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
+import org.reachline.task.CheckOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -194,8 +194,7 @@ final class Drivers {
             CheckOptions options = job.entry.job().options();
             long graceMillis = Math.max(LEAST_GRACE_MILLIS, options.timeLimitMillis() / TIME_LIMIT_PER_GRACE);
             if (nowMillis - job.overdueSinceMillis.getAsLong() >= graceMillis) {
-                ledger.abandon(
-                        job.entry, Status.FAILED, options.timeLimitError() + " while the job waited for a node");
+                ledger.abandon(job.entry, Status.FAILED, options.timeLimitError() + " while the job waited for a node");
             }
         }
     }

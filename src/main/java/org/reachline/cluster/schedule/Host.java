@@ -1,15 +1,15 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Optional;
-import org.reachline.cluster.protocol.Packet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.transport.Peer;

@@ -1,9 +1,9 @@
 package org.reachline.cluster.schedule;
 
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.LedgerEntry;

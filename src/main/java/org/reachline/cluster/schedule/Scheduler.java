@@ -1,16 +1,16 @@
 package org.reachline.cluster.schedule;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Sets;
-import org.reachline.cluster.protocol.Packet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;
@@ -183,7 +183,8 @@ public final class Scheduler {
 
     private Stream<Suspicion> suspicions() {
         return Stream.concat(
-                drivers.all().stream().map(job -> job.suspicion), runs.all().stream().map(run -> run.suspicion));
+                drivers.all().stream().map(job -> job.suspicion),
+                runs.all().stream().map(run -> run.suspicion));
     }
 
     private int waitingRuns() {

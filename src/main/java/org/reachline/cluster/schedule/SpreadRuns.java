@@ -1,17 +1,17 @@
 package org.reachline.cluster.schedule;
 
-import com.google.common.collect.Sets;
-import java.util.Optional;
-import java.util.stream.Stream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.task.Progress;
 
 /**
@@ -108,8 +108,8 @@ final class SpreadRuns {
             return;
         }
         inTheWay.stream()
-                .filter(attempt -> searches(attempt)
-                        && nowMillis - attempt.startedMillis >= turnMillis(attempt, waiter, running))
+                .filter(attempt ->
+                        searches(attempt) && nowMillis - attempt.startedMillis >= turnMillis(attempt, waiter, running))
                 .max(Comparator.<Attempt>comparingInt(attempt -> running.count(attempt.payer.owner))
                         .thenComparingLong(attempt -> -attempt.startedMillis))
                 .ifPresent(attempt -> {
@@ -159,7 +159,8 @@ final class SpreadRuns {
             List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
             return new Offer(allowed, Math.min(nodes, allowed.size()));
         }
-        List<Host> hosts = new ArrayList<>(nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis));
+        List<Host> hosts =
+                new ArrayList<>(nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis));
         hosts.removeAll(hanging);
         return new Offer(run.roomyAmong(hosts), nodes);
     }

@@ -1,12 +1,12 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -149,8 +149,9 @@ final class Suspicion {
             return usable;
         }
         int cores = Math.max(1, leastCores);
-        List<Host> steady =
-                usable.stream().filter(host -> !shuns(fleet.originOf(host), nowMillis)).toList();
+        List<Host> steady = usable.stream()
+                .filter(host -> !shuns(fleet.originOf(host), nowMillis))
+                .toList();
         List<Host> hosts = Host.coresOf(steady) < cores ? usable : steady;
         return confined() ? sparingMembers(hosts, cores, endedANode() ? 0 : spread, fleet, nowMillis) : hosts;
     }

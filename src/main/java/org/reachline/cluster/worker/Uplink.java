@@ -47,7 +47,9 @@ final class Uplink {
 
     /** Returns the leader that it hears, if any. */
     Optional<Peer> leader() {
-        return latestOffer.map(Packet.Offer::leader).filter(_ -> environment.nowMillis() - heardMillis < pace.leaderlessMillis());
+        return latestOffer
+                .map(Packet.Offer::leader)
+                .filter(_ -> environment.nowMillis() - heardMillis < pace.leaderlessMillis());
     }
 
     /** Returns the offer of its latest session. Any thread may ask. */

@@ -1,12 +1,12 @@
 package org.reachline.cluster.worker;
 
-import java.util.function.BiConsumer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Order;

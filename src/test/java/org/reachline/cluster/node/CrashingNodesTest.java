@@ -1,9 +1,9 @@
 package org.reachline.cluster.node;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,7 +130,9 @@ class CrashingNodesTest {
         cluster.submit("ann", CheckOptions.DEFAULT, List.of());
         for (int second = 0; second < 600; second++) {
             cluster.time.pass(1_000);
-            cluster.nodes.stream().filter(node -> node.drives > 0 && node.life().alive()).forEach(SimulatedNode::breakDown);
+            cluster.nodes.stream()
+                    .filter(node -> node.drives > 0 && node.life().alive())
+                    .forEach(SimulatedNode::breakDown);
         }
         SimulatedClient other = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e3)));
 

@@ -179,7 +179,8 @@ class OrdinaryFaultsTest {
 
     private static void submitWide(Simulation cluster, int spread) {
         cluster.time.pass(1_000);
-        cluster.submit("ann", options(spread, 0), List.of(SimulatedTask.of(0, 1e9).forecast(1)));
+        cluster.submit(
+                "ann", options(spread, 0), List.of(SimulatedTask.of(0, 1e9).forecast(1)));
         cluster.time.pass(2_000);
     }
 

@@ -42,7 +42,9 @@ class SchedulingTest {
         SimulatedClient other = cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e8));
         cluster.time.pass(2_000);
         SimulatedAttempt newcomer = cluster.attempts.getLast();
-        assertThat(newcomer.group.grantedCores()).as("a third of an equal share").isEqualTo(16);
+        assertThat(newcomer.group.grantedCores())
+                .as("a third of an equal share")
+                .isEqualTo(16);
         cluster.finish(HOUR_MILLIS);
         assertThat(other.tookMillis()).isLessThan((long) newcomer.task.millisOn(16) + 4_500);
         assertThat(cluster.attempts).hasSize(2);

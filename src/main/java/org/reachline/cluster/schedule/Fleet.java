@@ -2,6 +2,7 @@ package org.reachline.cluster.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -83,7 +84,7 @@ final class Fleet {
 
     /** Tells whether the catalog would keep its majority if it lost one more member. */
     boolean catalogOutlivesALoss() {
-        return catalog.stream().filter(hosts::containsKey).count() - 1 > catalog.size() / 2;
+        return Sets.intersection(catalog, hosts.keySet()).size() - 1 > catalog.size() / 2;
     }
 
     boolean leads(Host host) {

@@ -193,7 +193,7 @@ final class TraceBuilder {
     private void take(Edge edge) {
         firings += edge.move().firings();
         if (moves.size() >= maxMoves || firings > maxFirings) {
-            throw new LeftOut(Witness.Path.TOO_LONG);
+            throw new LeftOut(Witness.Path.lackingRoom(moves.size() + 1L, firings));
         }
         moves.add(edge.move());
         end = edge.target();

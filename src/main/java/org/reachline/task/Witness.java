@@ -28,10 +28,21 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
     /** Whether the moves are there, or why not. */
     public enum Path {
         WHOLE,
-        /** It would exceed the limit on moves or on firings. */
+        /** By itself it exceeds the limit on moves or on firings. */
         TOO_LONG,
+        /** It has no room beside shorter ones, and may have without them. */
+        CROWDED_OUT,
         /** The search for it ran out of memory or time, so another may find it. */
-        NOT_FOUND
+        NOT_FOUND;
+
+        /** Returns why a path is left out that has no room, and at least so many moves and firings. */
+        public static Path lackingRoom(long moves, long firings) {
+            return moves > MAX_MOVES || firings > MAX_FIRINGS ? TOO_LONG : CROWDED_OUT;
+        }
+
+        public static Path lackingRoom(List<Move> moves) {
+            return lackingRoom(moves.size(), Move.firings(moves));
+        }
     }
 
     public Witness {
@@ -54,7 +65,7 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
 
     /** Returns the same claim without its moves, which are too many to keep. */
     public Witness withoutMoves() {
-        return traceLeftOut() ? this : new Witness(goal, entry, List.of(), Path.TOO_LONG);
+        return traceLeftOut() ? this : new Witness(goal, entry, List.of(), Path.lackingRoom(moves));
     }
 
     /** Returns the same witnesses in the same order, as {@link FoundPaths} keeps them. */

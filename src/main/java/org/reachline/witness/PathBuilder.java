@@ -55,7 +55,7 @@ final class PathBuilder {
                 return Optional.of(new Witness(goal, state.configuration(), List.copyOf(backwards.reversed())));
             }
             if (backwards.size() >= mostMoves || firings > mostFirings) {
-                return Optional.of(Witness.untraced(goal, Witness.Path.TOO_LONG));
+                return Optional.of(Witness.untraced(goal, Witness.Path.lackingRoom(backwards.size() + 1L, firings)));
             }
             State target = state;
             state = expansion.predecessorOf(key, target);

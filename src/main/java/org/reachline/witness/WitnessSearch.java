@@ -124,7 +124,7 @@ final class WitnessSearch implements AutoCloseable {
             visit(marking);
         } else {
             checkState(cutOff, "no path leads to a goal that was met");
-            wanted.keySet().forEach(this::leaveOutTrace);
+            wanted.keySet().forEach(goal -> leaveOutTrace(goal, deepest + 1));
             wanted.clear();
         }
     }
@@ -149,8 +149,9 @@ final class WitnessSearch implements AutoCloseable {
     }
 
     private void beginWalk(Reached end) {
-        if (log.visit(end.visit()).depth() > found.mostMoves(end.goal().kind())) {
-            leaveOutTrace(end.goal());
+        int depth = log.visit(end.visit()).depth();
+        if (depth > found.mostMoves(end.goal().kind())) {
+            leaveOutTrace(end.goal(), depth);
         } else if (walked != null && latest != null && walked.sharesPathWith(end)) {
             endWalk(new Witness(end.goal(), latest.entry(), latest.moves(), latest.path()));
         } else {
@@ -166,8 +167,8 @@ final class WitnessSearch implements AutoCloseable {
         deepest = kinds.stream().mapToLong(found::mostMoves).max().orElseThrow();
     }
 
-    private void leaveOutTrace(Goal goal) {
-        found.add(Witness.untraced(goal, Witness.Path.TOO_LONG));
+    private void leaveOutTrace(Goal goal, long leastMoves) {
+        found.add(Witness.untraced(goal, Witness.Path.lackingRoom(leastMoves, 0)));
     }
 
     private void offer(int parent, int[] source, int[] target, int set) {

@@ -1,5 +1,9 @@
 package org.reachline.check.plan;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -34,6 +38,10 @@ final class GraphQuery {
     private final KeptGraph kept;
     private final Renumbering renumbering;
     private final Map<Goal, Witness> keptWitnesses;
+    /** Whether the task asks for all the paths that took the kept one's room for exits, and that for findings. */
+    private final boolean sameExits;
+
+    private final boolean sameFindings;
 
     /** By the kept task's index. */
     private final List<ConfigurationQuery> configurations = new ArrayList<>();
@@ -54,6 +62,10 @@ final class GraphQuery {
         keptWitnesses = Maps.uniqueIndex(kept.outcome().witnesses(), Witness::goal);
         shares = new Share[keptModel.configurations().size()];
         compare(unpacked);
+        boolean crowded = keptWitnesses.values().stream().anyMatch(witness -> witness.path() == Witness.Path.CROWDED_OUT);
+List<Goal> dropped = crowded ? tracedGoalsThatAreDropped() : List.of();
+        sameExits = dropped.stream().noneMatch(goal -> goal.kind() == Goal.Kind.EXIT);
+        sameFindings = dropped.stream().allMatch(goal -> goal.kind() == Goal.Kind.EXIT);
         for (int index = 0; index < shares.length; index++) {
             answer(index);
         }
@@ -92,10 +104,11 @@ final class GraphQuery {
      */
     List<Verdict> verdicts(List<byte[]> claims, BiFunction<Task, List<Sighting>, List<Witness>> tracer) {
         Map<ByteBuffer, Verdict> known = new HashMap<>();
+        boolean sameRivals = claims.stream().map(ByteBuffer::wrap).collect(Collectors.toSet()).containsAll(tracedClaims());
         for (int index = 0; index < kept.claims().size(); index++) {
             Verdict verdict = kept.outcome().verdicts().get(index);
             if (!verdict.equals(Verdict.UNDECIDED)
-                    && (verdict.trace() == null || verdict.trace().path() == Witness.Path.WHOLE)) {
+                    && (verdict.trace() == null || stands(verdict.trace().path(), sameRivals))) {
                 known.put(ByteBuffer.wrap(kept.claims().get(index)), verdict);
             }
         }
@@ -111,6 +124,40 @@ final class GraphQuery {
                                     .getFirst());
         }
         return verdicts;
+    }
+
+    private List<ByteBuffer> tracedClaims() {
+        return IntStream.range(0, kept.claims().size())
+                .filter(index -> {
+                    Verdict.Trace trace = kept.outcome().verdicts().get(index).trace();
+                    return trace != null && !trace.moves().isEmpty();
+                })
+                .mapToObj(index -> ByteBuffer.wrap(kept.claims().get(index)))
+                .toList();
+    }
+
+    /** Returns the kept goals whose paths take room, and which the task does not have. */
+    private List<Goal> tracedGoalsThatAreDropped() {
+        Set<Goal> shared = new HashSet<>();
+        boolean sameStandstills = task.seeksStandstill() && sameWaysOut();
+        for (int index = 0; index < shares.length; index++) {
+            shared.addAll(configurations.get(index).sharedGoals().values());
+            shared.add(new Goal(Goal.Kind.TIME_LOCK, index, 0));
+            if (configurations.get(index).sameDeadlocks()) {
+                shared.add(new Goal(Goal.Kind.DEADLOCK, index, 0));
+            }
+            if (sameStandstills) {
+                shared.add(new Goal(Goal.Kind.STANDSTILL, index, 0));
+            }
+        }
+        return keptWitnesses.values().stream()
+                .filter(witness -> !witness.moves().isEmpty() && !shared.contains(witness.goal()))
+                .map(Witness::goal)
+                .toList();
+    }
+
+    private boolean sameWaysOut() {
+        return configurations.stream().allMatch(ConfigurationQuery::sameWaysOut);
     }
 
     private void compare(UnpackedDiagrams unpacked) {
@@ -154,7 +201,7 @@ final class GraphQuery {
 
     /** Standstills depend on paths, so the kept ones hold only if no way out has changed. */
     private void answerStandstills() {
-        if (configurations.stream().allMatch(ConfigurationQuery::sameWaysOut)) {
+        if (sameWaysOut()) {
             for (int index = 0; index < shares.length; index++) {
                 require(carryOver(
                         new Goal(Goal.Kind.STANDSTILL, index, 0),
@@ -166,13 +213,20 @@ final class GraphQuery {
         }
     }
 
-    /**
-     * Gives a goal the answer of an equal kept one. Returns false if that was met, and its path was left out: this task may have
-     * more memory, or fewer traces to share the limit.
-     */
+    /** Whether a new search would do no better for a kept path. It may have more memory, or fewer traces to share the limit. */
+    private static boolean stands(Witness.Path path, boolean sameRivals) {
+        return switch (path) {
+            case WHOLE, TOO_LONG -> true;
+            case CROWDED_OUT -> sameRivals;
+            case NOT_FOUND -> false;
+        };
+    }
+
+    /** Gives a goal the answer of an equal kept one. Returns false if that was met, and its path is to be sought again. */
     private boolean carryOver(Goal keptGoal, Goal goal) {
         Optional<Witness> witness = Optional.ofNullable(keptWitnesses.get(keptGoal));
-        if (witness.filter(Witness::traceLeftOut).isPresent()) {
+        boolean sameRivals = goal.kind() == Goal.Kind.EXIT ? sameExits : sameFindings;
+        if (witness.filter(met -> !stands(met.path(), sameRivals)).isPresent()) {
             return false;
         }
         witness.ifPresent(met -> witnesses.add(renumbering.witness(keptModel, met, goal)));

@@ -127,7 +127,7 @@ final class SmallLimitsTest {
         try (Tracer tracer = new Tracer(task, sightings, memory, random.nextInt(4))) {
             while (tracer.advance()) {}
             for (Witness witness : tracer.witnesses()) {
-                tooLong.addAndGet(witness.path() == Witness.Path.TOO_LONG ? 1 : 0);
+                tooLong.addAndGet(witness.path() == Witness.Path.CROWDED_OUT ? 1 : 0);
                 notFound.addAndGet(witness.path() == Witness.Path.NOT_FOUND ? 1 : 0);
             }
             List<Witness> witnesses = Stream.concat(tracer.witnesses().stream(), timeLocks.get(true).stream())

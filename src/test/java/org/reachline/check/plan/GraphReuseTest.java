@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
@@ -194,12 +194,11 @@ final class GraphReuseTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"TOO_LONG", "NOT_FOUND"})
-    void pathsThatTheKeptSearchLackedAreSoughtInEveryWay(Witness.Path why) {
+    @Test
+    void pathsThatTheKeptSearchLackedAreSoughtInEveryWay() {
         byte[] original = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
         Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
-        Answer untraced = new Answer(withoutPaths(search.outcome().join(), why), Source.EXPLORED, List.of());
+        Answer untraced = new Answer(withoutPaths(search.outcome().join(), Witness.Path.NOT_FOUND), Source.EXPLORED, List.of());
         try (StoredResults results = new StoredResults(store)) {
             new GraphReuse(results, memory, 0).keep(original, untraced, 0, search.markings());
         }
@@ -213,21 +212,33 @@ final class GraphReuseTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it is taken for a path that gave way to another", withExceptions = AssertionError.class)
     void aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering() {
-        String model =
-                "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }";
-        byte[] original =
-                CanonicalTask.of(Task.of(Models.parse(model.formatted("")))).bytes();
-        Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
-        Answer counted = new Answer(search.outcome().join(), Source.EXPLORED, List.of());
-        try (StoredResults results = new StoredResults(store)) {
-            new GraphReuse(results, memory, 0).keep(original, counted, 0, search.markings());
-        }
+        keepGraphOf(countdown(""));
 
-        Answer answer = plan(Task.of(Models.parse(model.formatted("invariant calm : m.idle == 0"))), memory);
+        assertThat(plan(countdown("invariant calm : m.idle == 0"), new MemoryPool(0)).source()).isEqualTo(Source.STORED);
+    }
 
-        assertThat(answer.source()).isNotIn(Source.EXPLORED, Source.COMPOSED);
+    @Test
+    void aPathThatGaveWayIsSoughtAgainOnlyOnceItsRivalIsGone() {
+        String near = "invariant near : m.left > 140000 ";
+        String far = "invariant far : m.left > 120000 ";
+        keepGraphOf(countdown(near + far));
+
+        Answer beside = plan(countdown(near + far + "invariant calm : m.idle == 0"), new MemoryPool(0));
+        Answer alone = plan(countdown(far), memory);
+
+        assertThat(beside.source()).isEqualTo(Source.STORED);
+        assertThat(beside.outcome().witnesses()).extracting(witness -> witness.moves().size()).containsExactlyInAnyOrder(120_000, 0, 0);
+        assertThat(alone.outcome().witnesses()).extracting(witness -> witness.moves().size()).containsExactlyInAnyOrder(140_000, 0);
+    }
+
+    private static Task countdown(String invariants) {
+        return Task.of(Models.parse(
+                "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }".formatted(invariants)));
+    }
+
+    private void keepGraphOf(Task task) {
+        plan(CanonicalTask.of(task).bytes(), keeping(CheckOptions.Method.EXPLORE), store, memory);
     }
 
     @ParameterizedTest

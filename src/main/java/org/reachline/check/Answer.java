@@ -30,7 +30,11 @@ public record Answer(
     }
 
     public Answer withWork(Work work) {
-        return new Answer(outcome.withWork(work), source, components, changed, restored);
+        return withOutcome(outcome.withWork(work));
+    }
+
+    public Answer withOutcome(Outcome other) {
+        return new Answer(other, source, components, changed, restored);
     }
 
     /** Returns the answer of a run that did no work but take this outcome from another. */

@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
@@ -16,6 +17,14 @@ public interface TaskRun {
     /** Returns a reachable marking for each goal that it is known to have met so far. */
     default List<Sighting> sightings() {
         return List.of();
+    }
+
+    /**
+     * Returns, once the counts and the claims' verdicts are known, the answer so far. It is complete, but may lack paths and
+     * not know the time locks. It serves a job that can wait no longer, and is never stored.
+     */
+    default Optional<Answer> interim() {
+        return Optional.empty();
     }
 
     /** Completes once the answer is known not to be stored, unless it has come by then. */

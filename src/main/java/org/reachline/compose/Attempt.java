@@ -30,13 +30,19 @@ import org.reachline.warning.TimeLockProof;
 final class Attempt {
     private static final BigInteger MAX_REPORTED = BigInteger.valueOf(Long.MAX_VALUE);
 
-    private final Workshop workshop;
+    private static final int WORK_PER_INTERIM = 16;
+
+private final Workshop workshop;
     private final Meter meter;
     private @Nullable Reachability searching;
     private @Nullable SymbolicTask running;
     private boolean searched;
     private long statesKnown;
     private long nextEstimate;
+/** Null until the counts and the claims' verdicts are known. */
+private @Nullable Supplier<Outcome> interim;
+
+private long nextInterim;
 
     /** {@code poll} is called about every millisecond, and may block or throw. */
     Attempt(Workshop workshop, Consumer<Attempt> poll) {
@@ -75,7 +81,14 @@ final class Attempt {
         return searched;
     }
 
-    /** Whether it has failed in a search for a path. */
+    /** Returns the outcome so far, if there is one and it has not lately been taken. */
+Optional<Outcome> takeInterim() {
+if (interim == null || meter.work() < nextInterim) { return Optional.empty(); }
+nextInterim = meter.work() + meter.work() / WORK_PER_INTERIM;
+return Optional.of(interim.get());
+}
+
+/** Whether it has failed in a search for a path. */
     boolean failedInTracing() {
         return running != null && running.isTracing();
     }
@@ -104,35 +117,45 @@ final class Attempt {
                             .map(kept -> Census.addingExits(1, kept, symbolic, mode, reachability))
                             .orElseGet(() -> Census.of(symbolic, mode, reachability)))
                     .toList();
-            List<Witness> witnesses = new ArrayList<>(new WitnessSearch(symbolic, reachability).find(tuning));
+            WitnessSearch goals = new WitnessSearch(symbolic, reachability);
+            Counted counted = new Counted(layouts, shares, goals);
+            List<Integer> suspects = TimeLockProof.suspects(task, shares);
+            Optional<List<Witness>> provedLocks = suspects.isEmpty() ? Optional.of(List.of()) : Optional.empty();
             Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
-            List<Verdict> verdicts = task.claims().isEmpty() ? List.of() : ClaimJudge.judge(task, sets.get());
+            List<Verdict> verdicts = task.claims().isEmpty()
+                    ? List.of()
+                    : ClaimJudge.judge(task, sets.get(), known -> show(counted, known, provedLocks));
+            show(counted, verdicts, provedLocks);
+            var _ = goals.find(tuning);
             ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());
-            Optional<List<Witness>> timeLocks = timeLocks(TimeLockProof.suspects(task, shares), sets);
+            Optional<List<Witness>> timeLocks = suspects.isEmpty()
+                    ? provedLocks
+                    : timeLocks(suspects, sets, known -> show(counted, verdicts, Optional.of(known)));
+            return new Composition(counted.outcome(verdicts, timeLocks), List.of(), graph);
+        }
+    }
+
+    private record Counted(List<LevelLayout> layouts, List<Share> shares, WitnessSearch goals) {
+        Outcome outcome(List<Verdict> verdicts, Optional<List<Witness>> timeLocks) {
+            List<Witness> witnesses = new ArrayList<>(goals.witnesses());
             timeLocks.ifPresent(witnesses::addAll);
             long explored = layouts.stream()
                     .flatMap(layout -> layout.levels().stream())
                     .mapToLong(Level::exploredStates)
                     .sum();
-            return new Composition(
-                    new Outcome(
-                            true,
-                            shares,
-                            witnesses,
-                            new Work(explored, 0, 0, 0, 0, 0),
-                            verdicts,
-                            timeLocks.isPresent()),
-                    List.of(),
-                    graph);
+            return new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0), List.copyOf(verdicts), timeLocks.isPresent());
         }
     }
 
+    private void show(Counted counted, List<Verdict> verdicts, Optional<List<Witness>> timeLocks) {
+        interim = () -> counted.outcome(verdicts, timeLocks);
+        nextInterim = 0;
+    }
+
     /** A lack of memory leaves them unknown, and the forest unfit for use, but the counts stand. */
-    private static Optional<List<Witness>> timeLocks(List<Integer> suspects, Supplier<ComposedSets> sets) {
+    private static Optional<List<Witness>> timeLocks(List<Integer> suspects, Supplier<ComposedSets> sets, Consumer<List<Witness>> known) {
         try {
-            return Optional.of(suspects.stream()
-                    .flatMap(suspect -> sets.get().timeLock(suspect).stream())
-                    .toList());
+            return Optional.of(sets.get().timeLocks(suspects, known));
         } catch (NoVerdictException failure) {
             if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import org.reachline.task.Outcome;
+import java.util.List;
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
 @FunctionalInterface
 public interface Budget {
@@ -14,7 +16,10 @@ public interface Budget {
     /** Hears that the next polls tell of all states, and that only edges and paths are left to do. */
     default void allStatesKnown() {}
 
-    /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
+    /** Hears of the outcome so far, now and then, from when the counts and the claims' verdicts are known. */
+default void interim(Outcome outcome, List<ComponentUse> components) {}
+
+/** Hears that the search for some path has lacked memory, so that the answer may come without it. */
     default void lacksMemoryForPaths() {}
 
     /** Whether orders are tried before the work begins, which pays only on long tasks. No states are shown meanwhile. */

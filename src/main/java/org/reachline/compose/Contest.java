@@ -88,16 +88,17 @@ final class Contest {
                 won = challengersOutcome;
             }
         }
-        Outcome outcome = won.outcome();
+        return new Composition(ofWholeTask(won.outcome()), List.copyOf(components), won.graph());
+    }
+
+    /** Gives an attempt's outcome the task's own times, and the work on components. */
+    private Outcome ofWholeTask(Outcome outcome) {
         long built = components.stream().filter(ComponentUse::built).count();
         Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
         List<Witness> witnesses =
                 outcome.witnesses().stream().map(scale::stretch).toList();
         List<Verdict> verdicts = scale.stretch(task.claims(), outcome.verdicts());
-        return new Composition(
-                new Outcome(true, outcome.shares(), witnesses, work, verdicts, outcome.knowsTimeLocks()),
-                List.copyOf(components),
-                won.graph());
+        return new Outcome(true, outcome.shares(), witnesses, work, verdicts, outcome.knowsTimeLocks());
     }
 
     /**
@@ -225,7 +226,8 @@ final class Contest {
         if (attempt.searched()) {
             budget.allStatesKnown();
         }
-        polling = true;
+        attempt.takeInterim().ifPresent(outcome -> budget.interim(ofWholeTask(outcome), List.copyOf(components)));
+polling = true;
         budget.poll(statesKnown);
         polling = false;
     }

@@ -110,6 +110,11 @@ final class WitnessSearch {
                 seek(target, tuning.guidedWitnessWork(), tuning.tracesOnSets());
             }
         }
+        return witnesses();
+    }
+
+    /** Returns a witness for each reachable goal, with the paths that are found by now. It touches no set. */
+    List<Witness> witnesses() {
         return targets.stream().map(Target::goal).map(found::of).toList();
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.explore;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.markings.MarkingDiagram;
@@ -20,6 +21,11 @@ public interface Exploration {
     /** Returns a reachable marking for each goal that it has met so far. */
     default List<Sighting> sightings() {
         return List.of();
+    }
+
+    /** Returns, once the counts and the claims' verdicts are known, the outcome with the paths and time locks so far. */
+    default Optional<Outcome> interim() {
+        return Optional.empty();
     }
 
     /**

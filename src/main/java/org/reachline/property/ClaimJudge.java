@@ -1,5 +1,8 @@
 package org.reachline.property;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.Collections;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,23 +34,56 @@ public final class ClaimJudge {
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
     public static List<Verdict> judge(Task task, ReachableSets sets) {
-        ClaimJudge judge = new ClaimJudge(task, sets);
-        task.claims().forEach(claim -> judge.add(judge.judge(claim)));
-        return List.copyOf(judge.verdicts);
+        return judge(task, sets, _ -> {});
     }
 
-    private void add(Verdict verdict) {
-        verdicts.add(verdict);
+    /** Does the same. Before any trace is sought, {@code known} gets a view of all verdicts, which then gain their traces. */
+    public static List<Verdict> judge(Task task, ReachableSets sets, Consumer<List<Verdict>> known) {
+        return new ClaimJudge(task, sets).judgeAll(known);
+    }
+
+    /**
+     * A trace can take far longer than any verdict, so only the last claim's is built at once. The other claims that need one are
+     * judged again, since to hold their sets meanwhile could cost a verdict.
+     */
+    private List<Verdict> judgeAll(Consumer<List<Verdict>> known) {
+        List<Claim> claims = task.claims();
+        int last = claims.size() - 1;
+        for (int index = 0; index < last; index++) {
+            verdicts.add(judge(claims.get(index), _ -> false));
+        }
+        Predicate<Verdict> announce = verdict -> {
+            verdicts.add(verdict);
+            known.accept(Collections.unmodifiableList(verdicts));
+            return true;
+        };
+        if (last >= 0) {
+            Verdict verdict = judge(claims.get(last), announce);
+            if (verdict.trace() == null) {
+                var _ = announce.test(verdict);
+            }
+            settle(last, verdict);
+        }
+        for (int index = 0; index < last; index++) {
+            if (verdicts.get(index).trace() != null) {
+                settle(index, judge(claims.get(index), _ -> true));
+            }
+        }
+        return List.copyOf(verdicts);
+    }
+
+    private void settle(int claim, Verdict verdict) {
+        verdicts.set(claim, verdict);
         if (verdict.trace() != null) {
-            traces.add(verdicts.size() - 1, verdict.trace().moves())
+            traces.add(claim, verdict.trace().moves())
                     .forEach(index -> verdicts.set(index, verdicts.get(index).withoutMoves()));
         }
     }
 
-    private Verdict judge(Claim claim) {
+    private Verdict judge(Claim claim, Predicate<Verdict> mayTrace) {
         Interruption.poll();
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
-            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, traces);
+            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, traces, mayTrace);
             return switch (claim) {
                 case Claim.Holds holds -> new CtlCheck(algebra, sets, trace).judge(holds.formula());
                 case Claim.LeadsTo leads -> new ResponseCheck(task.model(), algebra, sets, trace).judge(leads);
@@ -60,8 +96,7 @@ public final class ClaimJudge {
 
     private Verdict count(int set, TraceBuilder trace) {
         BigInteger states = sets.count(set);
-        return new Verdict(
-                true, states, states.signum() == 0 ? null : trace.build(() -> trace.goTo(ReachableSets.ALL, set)));
+        return states.signum() == 0 ? new Verdict(true, states, null) : trace.showing(true, states, () -> trace.goTo(ReachableSets.ALL, set));
     }
 
     /** Doubles a value until no state reaches it, and then bisects. */

@@ -1,5 +1,8 @@
 package org.reachline.property;
 
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -36,19 +39,20 @@ public final class GoalSearch {
         model = task.model();
     }
 
-    /** Returns a witness for each of some configurations that has a time lock. */
-    public List<Witness> timeLocks(List<Integer> configurations) {
+    /** Returns a witness for each of some configurations that has a time lock. {@code known} gets them first, without paths. */
+    public List<Witness> timeLocks(List<Integer> configurations, Consumer<List<Witness>> known) {
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
             int among = where(algebra, index -> configurations.contains(index) ? Formula.always() : never());
             int locked = algebra.of(new SetOperation.TimeLocked(among));
-            List<Witness> witnesses = new ArrayList<>();
+            Map<Goal, Integer> locks = new LinkedHashMap<>();
             for (int configuration : sets.isEmpty(locked) ? List.<Integer>of() : configurations) {
                 int own = algebra.intersection(locked, within(algebra, configuration, Formula.always()));
                 if (!sets.isEmpty(own)) {
-                    witnesses.add(pathInto(algebra, own, new Goal(Goal.Kind.TIME_LOCK, configuration, 0)));
+                    locks.put(new Goal(Goal.Kind.TIME_LOCK, configuration, 0), own);
                 }
             }
-            return witnesses;
+            known.accept(Witness.notYetTraced(locks.keySet()));
+return locks.entrySet().stream().map(lock -> pathInto(algebra, lock.getValue(), lock.getKey())).toList();
         }
     }
 
@@ -86,12 +90,10 @@ public final class GoalSearch {
         if (sets.isEmpty(faulty)) {
             return new Verdict(true, null, null);
         }
-        return new Verdict(false, null, trace.build(() -> {
+        return trace.showing(false, null, () -> {
             trace.goTo(ReachableSets.ALL, faulty);
             if (claim.fault() == Claim.Fault.ZERO_TIME_CYCLE) {
-                trace.loop(() -> trace.fireInto(faulty));
-            }
-        }));
+                trace.loop(() -> trace.fireInto(faulty)); } });
     }
 
     /** Here a path goes on for as long as it can, also from a state at rest. */
@@ -159,7 +161,7 @@ public final class GoalSearch {
                         ? 0
                         : sets.members(algebra.somePath(ReachableSets.ALL, set), entries)
                                 .nextSetBit(0));
-        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, start, new ShortestTraces<>());
+        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, start, new ShortestTraces<>(), _ -> true);
         Verdict.Trace trace = builder.build(() -> builder.goTo(ReachableSets.ALL, set));
         return new Witness(goal, start.configuration(), trace.moves(), trace.path());
     }

@@ -32,7 +32,7 @@ final class ResponseCheck {
         int unanswered = algebra.intersection(starts, avoiding);
         if (!sets.isEmpty(unanswered)) {
             int within = avoiding;
-            return new Verdict(false, null, trace.build(() -> showAvoidance(unanswered, within, response)));
+            return trace.showing(false, null, () -> showAvoidance(unanswered, within, response));
         }
         return timed(starts, algebra.difference(algebra.complement(avoiding), response), claim.limit());
     }
@@ -110,11 +110,10 @@ final class ResponseCheck {
             if (time <= limit) {
                 return new Verdict(true, BigInteger.valueOf(time), null);
             }
-            return new Verdict(false, BigInteger.valueOf(time), trace.build(() -> {
+            return trace.showing(false, BigInteger.valueOf(time), () -> {
                 int lasting = algebra.define(set -> stays.computeLasting(set, time));
                 trace.goTo(ReachableSets.ALL, algebra.intersection(starts, lasting));
-                trace.stay(stays, time);
-            }));
+                trace.stay(stays, time); });
         }
     }
 }

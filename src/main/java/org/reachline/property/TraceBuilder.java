@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import org.jspecify.annotations.Nullable;
+import java.math.BigInteger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -30,7 +32,8 @@ import org.reachline.task.Witness;
 final class TraceBuilder {
     private final Interpreter interpreter;
     private final ReachableSets sets;
-    private final long maxMoves;
+    private final Predicate<Verdict> mayBegin;
+private final long maxMoves;
     private final long maxFirings;
     private final List<Move> moves = new ArrayList<>();
     /**
@@ -53,8 +56,13 @@ final class TraceBuilder {
         }
     }
 
-    /** It gives up a trace that would have no room beside its rivals. */
-    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, ShortestTraces<?> rivals) {
+    /**
+ * It gives up a trace that would have no room beside its rivals.
+ *
+ * @param mayBegin hears of a verdict that still lacks its trace, and tells whether to build that
+ */
+    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, ShortestTraces<?> rivals, Predicate<Verdict> mayBegin) {
+this.mayBegin = mayBegin;
         this.interpreter = interpreter;
         this.sets = sets;
         maxMoves = rivals.mostMoves();
@@ -62,7 +70,13 @@ final class TraceBuilder {
         end = initial;
     }
 
-    /** Returns the trace that some calls of this builder make. */
+    /** Returns a verdict with the trace that some calls of this builder make, if it may begin. */
+Verdict showing(boolean holds, @Nullable BigInteger value, Runnable pieces) {
+Verdict untraced = new Verdict(holds, value, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
+return mayBegin.test(untraced) ? new Verdict(holds, value, build(pieces)) : untraced;
+}
+
+/** Returns the trace that some calls of this builder make. */
     Verdict.Trace build(Runnable pieces) {
         try {
             pieces.run();

@@ -1,5 +1,6 @@
 package org.reachline.task;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -33,12 +34,22 @@ public record Outcome(
 
     /** Whether no run with more memory or time could improve on it, so that it may be stored. */
     public boolean definitive() {
-        return complete
-                && !verdicts.contains(Verdict.UNDECIDED)
-                && witnesses.stream().noneMatch(witness -> witness.path() == Witness.Path.NOT_FOUND)
-                && verdicts.stream()
-                        .map(Verdict::trace)
-                        .noneMatch(trace -> trace != null && trace.path() == Witness.Path.NOT_FOUND);
+        return complete && !verdicts.contains(Verdict.UNDECIDED) && missingPaths() == 0;
+    }
+
+    /** Returns how many of its paths a longer search may yet find. */
+    public long missingPaths() {
+        return Stream.concat(
+                        witnesses.stream().map(Witness::path),
+                        verdicts.stream().flatMap(verdict -> Stream.ofNullable(verdict.trace())).map(Verdict.Trace::path))
+                .filter(path -> path == Witness.Path.NOT_FOUND)
+                .count();
+    }
+
+    /** Returns the same outcome, in which these witnesses stand for those of their goals. */
+    public Outcome withWitnesses(List<Witness> better) {
+        List<Witness> firstOfEachGoalCounts = Stream.concat(better.stream(), witnesses.stream()).toList();
+        return new Outcome(complete, shares, firstOfEachGoalCounts, work, verdicts, knowsTimeLocks);
     }
 
     /** Returns the same counts and witnesses with another account of the work. */

@@ -1,5 +1,6 @@
 package org.reachline.task;
 
+import java.util.Collection;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
@@ -59,7 +60,11 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
         return new Witness(goal, UNKNOWN_ENTRY, List.of(), why);
     }
 
-    public boolean traceLeftOut() {
+    public static List<Witness> notYetTraced(Collection<Goal> goals) {
+return goals.stream().map(goal -> untraced(goal, Path.NOT_FOUND)).toList();
+}
+
+public boolean traceLeftOut() {
         return path != Path.WHOLE;
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.check.local;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -31,7 +32,7 @@ final class LocalAttempt {
         });
     }
 
-    /** Any thread may call this, {@link #progress} and {@link #sightings}. */
+    /** Any thread may call this, {@link #progress}, {@link #sightings} and {@link #interim}. */
     CompletableFuture<Answer> answer() {
         return planned.answer();
     }
@@ -44,7 +45,9 @@ final class LocalAttempt {
         return planned.sightings();
     }
 
-    CompletableFuture<Throwable> outOfRoom() {
+    Optional<Answer> interim() { return planned.interim(); }
+
+CompletableFuture<Throwable> outOfRoom() {
         return planned.outOfRoom();
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.check.local;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,8 @@ final class LocalRun implements TaskRun {
     private final LocalRunner runner;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private volatile List<Sighting> sightedEarlier = List.of();
-    private int interruptions;
+    private volatile Optional<Answer> earlierInterim = Optional.empty();
+private int interruptions;
     private long crowdedUntilMillis = Long.MIN_VALUE;
 
     LocalRun(LocalRunner runner, byte[] task, CheckOptions options, RunHistory history) {
@@ -59,9 +61,10 @@ final class LocalRun implements TaskRun {
         return history.demand("", confirmed, takesAll ? threads : 1, threads, nowMillis);
     }
 
-    /** Forgets its attempt, but not what that has met. */
+    /** Forgets its attempt, but not what that has met and counted. */
     void endAttempt() {
         sightedEarlier = sightings();
+earlierInterim = interim();
         attempt = null;
     }
 
@@ -115,7 +118,11 @@ final class LocalRun implements TaskRun {
     }
 
     @Override
-    public void confirm() {
+public Optional<Answer> interim() {
+return Optional.ofNullable(attempt).flatMap(LocalAttempt::interim).or(() -> earlierInterim);
+}
+
+@Override public void confirm() {
         runner.confirm(this);
     }
 

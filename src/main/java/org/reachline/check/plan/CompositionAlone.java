@@ -1,5 +1,10 @@
 package org.reachline.check.plan;
 
+import org.reachline.task.Outcome;
+import org.reachline.compose.ComponentUse;
+import org.reachline.check.Source;
+import org.reachline.check.Answer;
+import java.util.List;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.reachline.compose.Budget;
@@ -26,7 +31,11 @@ final class CompositionAlone implements Budget {
     }
 
     @Override
-    public void poll(long statesKnown) {
+public void interim(Outcome outcome, List<ComponentUse> used) {
+run.showInterim(new Answer(outcome, Source.COMPOSED, used));
+}
+
+@Override public void poll(long statesKnown) {
         run.throwIfCancelled();
         worked = worked.plusNanos(lapNanos.getAsLong());
         run.showComposition(worked.toMillis(), true);

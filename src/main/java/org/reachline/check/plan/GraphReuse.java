@@ -1,5 +1,7 @@
 package org.reachline.check.plan;
 
+import com.google.common.collect.Lists;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,11 +92,14 @@ final class GraphReuse {
                 verdicts = query.verdicts(dynamics.claims(), tracing::trace);
             }
             run.showSightings(query.sightings());
+            Function<List<Witness>, Answer> with = sighted -> {
             List<Witness> witnesses = new ArrayList<>(query.witnesses());
-            witnesses.addAll(tracing.trace(task, query.sightings()));
+            witnesses.addAll(sighted);
             Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
-            Outcome outcome = new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks());
-            return Optional.of(Answer.reusing(outcome));
+            return Answer.reusing(new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()));
+            };
+            run.showInterim(with.apply(Witness.notYetTraced(Lists.transform(query.sightings(), Sighting::goal))));
+            return Optional.of(with.apply(tracing.trace(task, query.sightings())));
         } catch (NoVerdictException unsettled) {
             run.throwIfCancelled();
             return Optional.empty();

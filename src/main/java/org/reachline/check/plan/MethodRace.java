@@ -173,7 +173,11 @@ final class MethodRace {
         }
 
         @Override
-        public void lacksMemoryForPaths() {
+public void interim(Outcome outcome, List<ComponentUse> used) {
+run.showInterim(new Answer(outcome, Source.COMPOSED, used));
+}
+
+@Override public void lacksMemoryForPaths() {
             lacksPaths = true;
         }
 

@@ -1,5 +1,8 @@
 package org.reachline.check.plan;
 
+import org.reachline.task.Outcome;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -27,7 +30,11 @@ import org.reachline.task.Progress;
  * Thread-safe, but only the planning thread starts and steers the search.
  */
 final class PlannedRun implements TaskRun {
-    private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private static final Comparator<Outcome> FULLEST_LAST = Comparator.comparing(Outcome::knowsTimeLocks)
+.thenComparing(Outcome::missingPaths, Comparator.reverseOrder());
+
+private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
+private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final CompletableFuture<Throwable> outOfRoom = new CompletableFuture<>();
     private final Function<List<Member>, Exploration> explorer;
     private volatile List<Member> members;
@@ -99,7 +106,19 @@ final class PlannedRun implements TaskRun {
         return started == null ? queried : started.sightings();
     }
 
-    /** Takes the goals that a kept graph meets. */
+    /** It is the very same answer until a fuller one is known. */
+@Override
+public Optional<Answer> interim() {
+Optional.ofNullable(exploration).flatMap(Exploration::interim).ifPresent(outcome -> showInterim(new Answer(outcome, Source.EXPLORED, List.of())));
+return Optional.ofNullable(interim.get());
+}
+
+/** Takes one method's answer so far. */
+void showInterim(Answer shown) {
+interim.updateAndGet(held -> held == null || FULLEST_LAST.compare(shown.outcome(), held.outcome()) > 0 ? shown : held);
+}
+
+/** Takes the goals that a kept graph meets. */
     void showSightings(List<Sighting> found) {
         queried = found;
     }

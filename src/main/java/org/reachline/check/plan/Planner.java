@@ -250,6 +250,7 @@ public final class Planner implements AutoCloseable {
         if (known.outcome().definitive()) {
             return known;
         }
+        run.showInterim(known);
         try {
             return race.get();
         } catch (RuntimeException | VirtualMachineError gaveUp) {

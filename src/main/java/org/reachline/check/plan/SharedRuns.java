@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import java.util.Optional;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,8 +101,9 @@ public final class SharedRuns implements TaskRunner {
 
         @Override
         public List<Sighting> sightings() {
-            return shared.run().sightings();
-        }
+            return shared.run().sightings(); }
+
+@Override public Optional<Answer> interim() { return shared.run().interim(); }
 
         @Override
         public CompletableFuture<Void> missedStore() {

@@ -30,7 +30,8 @@ final class AfterCount implements AutoCloseable {
     private final Ledger ledger;
     private final CountedOwners owners;
     private final Paths paths;
-    private final Consumer<Findings> then;
+    private final Consumer<Findings> interim;
+private final Consumer<Findings> then;
     private final OwnedSets sets;
     private Coroutine running = new Coroutine();
     private Stage stage = Stage.CLAIMS;
@@ -50,13 +51,17 @@ final class AfterCount implements AutoCloseable {
         BOTH_PATHS
     }
 
-    /** {@code then} is called once the owners are no longer needed. */
-    AfterCount(Session session, Ledger ledger, CountedOwners owners, Paths paths, Consumer<Findings> then) {
+    /**
+ * @param interim hears what is known, from when the claims are judged. Its verdicts gain their traces later.
+ * @param then is called once the owners are no longer needed
+ */
+    AfterCount(Session session, Ledger ledger, CountedOwners owners, Paths paths, Consumer<Findings> interim, Consumer<Findings> then) {
         this.session = session;
         this.ledger = ledger;
         this.owners = owners;
         this.paths = paths;
-        this.then = then;
+        this.interim = interim;
+this.then = then;
         task = session.space().task();
         sets = new OwnedSets(task.model(), orders -> running.await(answered -> owners.run(orders, answered)));
     }
@@ -65,7 +70,7 @@ final class AfterCount implements AutoCloseable {
         if (task.claims().isEmpty()) {
             seekTimeLocks();
         } else {
-            run(() -> ClaimJudge.judge(task, sets), judged -> {
+            run(() -> ClaimJudge.judge(task, sets, known -> interim.accept(new Findings(known, null))), judged -> {
                 verdicts = judged;
                 seekTimeLocks();
             });
@@ -77,15 +82,23 @@ final class AfterCount implements AutoCloseable {
         List<Integer> suspects = TimeLockProof.suspects(task, ledger.shares(task.model()));
         if (suspects.isEmpty()) {
             seekPaths(List.of());
-        } else if (owners.searchBackward()) {
-            run(() -> new GoalSearch(task, sets).timeLocks(suspects), this::seekPaths);
+            return;
+        }
+        showInterim(null);
+        if (owners.searchBackward()) {
+            run(() -> new GoalSearch(task, sets).timeLocks(suspects, this::showInterim), this::seekPaths);
         } else {
             end();
         }
     }
 
+    private void showInterim(@Nullable List<Witness> locks) {
+        interim.accept(new Findings(verdicts, locks));
+    }
+
     private void seekPaths(List<Witness> locks) {
         timeLocks = locks;
+showInterim(locks);
         stage = Stage.FORWARD_PATHS;
         paths.retry();
         backwardFromNanos = session.nanoTime() + session.environment().limits().forwardPathNanos();

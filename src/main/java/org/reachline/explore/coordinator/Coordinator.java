@@ -41,7 +41,8 @@ public final class Coordinator extends Actor {
     /** A search that is over by then was bounded. */
     private static final long PROOF_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The effort for the paths of a search that has no verdict. */
+    private static final long INTERIM_NANOS = TimeUnit.SECONDS.toNanos(1);
+/** The effort for the paths of a search that has no verdict. */
     private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
     private final Session session;
@@ -62,7 +63,11 @@ public final class Coordinator extends Actor {
     private @Nullable SearchController controller;
     private @Nullable Runnable restart;
     private @Nullable AfterCount afterCount;
-    private @Nullable Paths paths;
+    /** What the interim outcome says besides the counts. Null until there is one. */
+private AfterCount.@Nullable Findings judged;
+
+private long interimNanos;
+private @Nullable Paths paths;
     private @Nullable Tracing tracing;
     private @Nullable NoVerdictException noVerdict;
 
@@ -78,7 +83,7 @@ public final class Coordinator extends Actor {
                             goals,
                             session.environment().memory(),
                             session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), Seat.COORDINATOR))));
-            afterCount = new AfterCount(session, ledger, owners, paths(), found -> finish(true, found));
+            afterCount = new AfterCount(session, ledger, owners, paths(), Coordinator.this::showInterim, found -> finish(true, found));
             afterCount.start();
         }
 
@@ -169,7 +174,10 @@ public final class Coordinator extends Actor {
         if (ledger.sighted() > handle.sightings().size()) {
             handle.showSightings(ledger.sightings());
         }
-        if (tracing != null) {
+        if (judged != null && session.nanoTime() - interimNanos >= INTERIM_NANOS) {
+showInterim(judged);
+}
+if (tracing != null) {
             traceSome(tracing);
             return 0;
         }
@@ -224,6 +232,7 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
+judged = null;
         scouting.stop();
         endAfterCount();
         checkpoints.abandonDraft();
@@ -241,23 +250,31 @@ public final class Coordinator extends Actor {
             paths().close();
         }
         List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
-        List<Sighting> goals = complete
+List<Sighting> goals = complete
                 ? ledger.sightings()
                 : ledger.faults(options.passedOver()).subList(0, 1);
-        List<Witness> timeLocks = Objects.requireNonNullElse(found.timeLocks(), List.of());
         trace(goals, Long.MAX_VALUE, witnesses -> {
             leave();
-            handle.complete(
-                    new Outcome(
-                            complete,
-                            shares,
-                            Stream.concat(witnesses.stream(), timeLocks.stream())
-                                    .toList(),
-                            ledger.work(),
-                            found.verdicts(),
-                            found.timeLocks() != null),
-                    complete ? ledger.markingLists() : List.of());
+            handle.complete(outcome(shares, witnesses, found), complete ? ledger.markingLists() : List.of());
         });
+    }
+
+    private void showInterim(AfterCount.Findings found) {
+        judged = found;
+        interimNanos = session.nanoTime();
+        handle.showInterim(outcome(ledger.shares(session.space().task().model()), paths().witnesses(ledger.sightings()), found));
+    }
+
+    /** A search that was stopped has no shares. */
+    private Outcome outcome(List<Share> shares, List<Witness> witnesses, AfterCount.Findings found) {
+        List<Witness> timeLocks = Objects.requireNonNullElse(found.timeLocks(), List.of());
+        return new Outcome(
+                !shares.isEmpty(),
+                shares,
+                Stream.concat(witnesses.stream(), timeLocks.stream()).toList(),
+                ledger.work(),
+                List.copyOf(found.verdicts()),
+                found.timeLocks() != null);
     }
 
     @Override

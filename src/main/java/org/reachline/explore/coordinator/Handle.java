@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
@@ -20,7 +21,8 @@ final class Handle implements Exploration {
     private volatile Progress progress = Progress.NONE;
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
-    private volatile boolean suspending;
+    private volatile Optional<Outcome> interim = Optional.empty();
+private volatile boolean suspending;
     private volatile boolean paused;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
@@ -45,8 +47,9 @@ final class Handle implements Exploration {
 
     @Override
     public List<Sighting> sightings() {
-        return sightings;
-    }
+        return sightings; }
+
+@Override public Optional<Outcome> interim() { return interim; }
 
     @Override
     public List<MarkingDiagram> markings() {
@@ -111,7 +114,9 @@ final class Handle implements Exploration {
         sightings = shown;
     }
 
-    void complete(Outcome answer, List<MarkingDiagram> lists) {
+    void showInterim(Outcome shown) { interim = Optional.of(shown); }
+
+void complete(Outcome answer, List<MarkingDiagram> lists) {
         markings = lists;
         outcome.complete(answer);
     }

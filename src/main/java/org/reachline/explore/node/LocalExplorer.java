@@ -1,5 +1,6 @@
 package org.reachline.explore.node;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -168,8 +169,9 @@ public final class LocalExplorer implements AutoCloseable {
 
         @Override
         public List<Sighting> sightings() {
-            return exploration.sightings();
-        }
+            return exploration.sightings(); }
+
+@Override public Optional<Outcome> interim() { return exploration.interim(); }
 
         @Override
         public List<MarkingDiagram> markings() {

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import org.reachline.concurrent.Interruption;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -115,14 +117,25 @@ final class ComposedSets implements ReachableSets {
         return new TimeLayers(get(set));
     }
 
-    /** Returns the path to a time lock of a configuration, if it has one. */
-    Optional<Witness> timeLock(int configuration) {
-        try (TaskSet locked = new TaskSet(
-                task,
-                mode -> mode.index() == configuration ? timeLocked(mode, preimages.states.in(mode)) : Forest.EMPTY)) {
-            return locked.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(paths.fromAnEntry(locked, new Goal(Goal.Kind.TIME_LOCK, configuration, 0)));
+    /** Returns a witness for each of some configurations that has a time lock. {@code known} gets them first, without paths. */
+    List<Witness> timeLocks(List<Integer> configurations, Consumer<List<Witness>> known) {
+        try (TaskSet locked = new TaskSet(task, _ -> Forest.EMPTY)) {
+            List<Goal> goals = new ArrayList<>();
+            for (int configuration : configurations) {
+                Interruption.poll();
+                Mode mode = task.modes.get(configuration);
+                if (locked.add(mode, timeLocked(mode, preimages.states.in(mode)))) {
+                    goals.add(new Goal(Goal.Kind.TIME_LOCK, configuration, 0));
+                }
+            }
+            known.accept(Witness.notYetTraced(goals));
+            return goals.stream().map(goal -> pathInto(locked, goal)).toList();
+        }
+    }
+
+    private Witness pathInto(TaskSet states, Goal goal) {
+        try (TaskSet own = new TaskSet(task, mode -> mode.index() == goal.configuration() ? states.in(mode) : Forest.EMPTY)) {
+            return paths.fromAnEntry(own, goal);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -8,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
@@ -36,23 +38,29 @@ final class TracingMemoryTest {
 
     /** A poll stands for a fixed amount of work, so this is a time limit that reads no clock. */
     @Test
-    @ExpectedToFail(
-            value = "the search for a trace has no limit of its own on time",
-            withExceptions = CancellationException.class)
     void aTraceThatTakesFarLongerThanItsVerdictDoesNotCostIt() {
         Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
         AtomicInteger withoutTrace = new AtomicInteger();
         composer.compose(counters(16, ""), _ -> withoutTrace.incrementAndGet());
         AtomicInteger polls = new AtomicInteger();
-        Budget limit = _ -> {
+        List<Outcome> shown = new ArrayList<>();
+Budget limit = new Budget() {
+@Override public void poll(long statesKnown) {
             if (polls.incrementAndGet() > 3 * withoutTrace.get()) {
                 throw new CancellationException();
             }
+}
+
+@Override public void interim(Outcome outcome, List<ComponentUse> components) { shown.add(outcome); }
         };
 
-        Outcome outcome = composer.compose(counters(16, "not"), limit).outcome();
+        assertThatExceptionOfType(CancellationException.class).isThrownBy(() -> composer.compose(counters(16, "not"), limit));
 
+        assertThat(shown).isNotEmpty().allSatisfy(outcome -> {
+        assertThat(outcome.shares().getFirst().states()).isEqualTo(BigInteger.valueOf(161).pow(16));
         assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
+        assertThat(outcome.definitive()).isFalse();
+        });
     }
 
     /** The states at each distance from the goal take far more room than all states together. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -48,14 +49,7 @@ public final class LongTraces {
     /** The same for an answer to a task. */
     public static Optional<Answer> fewer(Answer answer) {
         Outcome whole = answer.outcome();
-        long largest = Stream.concat(
-                        whole.witnesses().stream().map(Witness::moves),
-                        whole.verdicts().stream()
-                                .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
-                                .map(Verdict.Trace::moves))
-                .mapToLong(LongTraces::size)
-                .max()
-                .orElse(0);
+        long largest = sizes(whole).max().orElse(0);
         List<Witness> witnesses = whole.witnesses().stream()
                 .map(witness -> size(witness.moves()) > largest / 2 ? witness.withoutMoves() : witness)
                 .toList();
@@ -68,8 +62,21 @@ public final class LongTraces {
                 whole.complete(), whole.shares(), witnesses, whole.work(), verdicts, whole.knowsTimeLocks());
         return largest == 0
                 ? Optional.empty()
-                : Optional.of(
-                        new Answer(shorter, answer.source(), answer.components(), answer.changed(), answer.restored()));
+                : Optional.of(answer.withOutcome(shorter));
+    }
+
+    /** Leaves out the longest traces, until the moves and firings of the rest are no more than {@code most}. */
+    static Answer within(Answer answer, long most) {
+        return sizes(answer.outcome()).sum() <= most ? answer : within(fewer(answer).orElseThrow(), most);
+    }
+
+    private static LongStream sizes(Outcome outcome) {
+        return Stream.concat(
+                        outcome.witnesses().stream().map(Witness::moves),
+                        outcome.verdicts().stream()
+                                .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
+                                .map(Verdict.Trace::moves))
+                .mapToLong(LongTraces::size);
     }
 
     private static long size(List<Move> moves) {

@@ -27,11 +27,11 @@ public sealed interface Order extends Message {
         }
     }
 
-    /** What a task that a job waits for has met so far. */
+    /** What a task that a job waits for has met and counted so far. */
     record Sighted(String job, String run, Sightings sightings) implements Order {
         @Override
         public int cargoBytes() {
-            return sightings.packed().size();
+            return sightings.size();
         }
     }
 

@@ -60,11 +60,11 @@ public sealed interface Report extends Message {
     /** Make this checkpoint entry durable. An attempt counts its checkpoints from 0. */
     record Commit(String run, long attempt, int index, byte[] entry) implements OfAttempt {}
 
-    /** An attempt has met further goals. */
+    /** An attempt has met further goals, or has a fuller answer so far. */
     record Sighted(String run, long attempt, Sightings sightings) implements OfAttempt {
         @Override
         public int cargoBytes() {
-            return sightings.packed().size();
+            return sightings.size();
         }
     }
 

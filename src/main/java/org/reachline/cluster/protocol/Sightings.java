@@ -1,19 +1,26 @@
 package org.reachline.cluster.protocol;
 
+import org.reachline.check.TaskRun;
+import org.reachline.check.Answer;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.shard.Sighting;
 
 /**
- * The goals that an attempt has met so far, for a job that must give up before the attempt ends.
+ * What an attempt has met and counted so far, for a job that must give up before the attempt ends.
  *
  * @param count how many it has met; not all of them may be packed
+ * @param interim its {@link TaskRun#interim answer so far}, if it has one
  */
-public record Sightings(int count, Packed packed) {
+public record Sightings(int count, Packed packed, @Nullable Packed interim) {
+/** Its paths may have so many moves and firings, since the leader holds it and passes it to each job that waits. */
+private static final int MOST_INTERIM_MOVES = 100_000;
     private static final int MOST_PLACES = 1 << 18;
 
     /** Packs the first few, and exits last. */
-    public static Sightings of(List<Sighting> all) {
+    public static Sightings of(List<Sighting> all, Optional<Answer> interim) {
         List<Sighting> kept = new ArrayList<>();
         long places = 0;
         for (Sighting sighting : Sighting.exitsLast(all)) {
@@ -22,13 +29,18 @@ public record Sightings(int count, Packed packed) {
                 places += 1 + sighting.marking().length;
             }
         }
-        return new Sightings(all.size(), Packed.ofValue(kept));
+        return new Sightings(all.size(), Packed.ofValue(kept), interim.map(answer -> Packed.ofValue(LongTraces.within(answer, MOST_INTERIM_MOVES))).filter(answer -> answer.size() <= Message.MAX_CARGO_BYTES / 2).orElse(null));
     }
 
     /** An attempt that starts again from the beginning has met less than the one before it. */
     public Sightings orMore(Sightings other) {
-        return other.count > count ? other : this;
-    }
+        Sightings more = other.count > count ? other : this;
+return new Sightings(more.count, more.packed, other.interim == null ? interim : other.interim);
+}
+
+public int size() { return packed.size() + (interim == null ? 0 : interim.size()); }
+
+public Optional<Answer> unpackInterim() { return Optional.ofNullable(interim).map(answer -> answer.unpack(Answer.class)); }
 
     public List<Sighting> unpack() {
         return List.of(packed.unpack(Sighting[].class));

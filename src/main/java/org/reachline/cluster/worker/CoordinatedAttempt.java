@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.check.Answer;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -36,6 +37,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     private AttemptSpec spec;
     private int commits;
     private int toldSightings;
+private Optional<Answer> toldInterim = Optional.empty();
     private long lookedAtMillis;
     private Optional<Engine.Coordinator> coordinator = Optional.empty();
     private Optional<Report> ended = Optional.empty();
@@ -62,15 +64,17 @@ final class CoordinatedAttempt implements CheckpointLog {
         return coordinator.map(Engine.Coordinator::progress).orElse(Progress.NONE);
     }
 
-    /** Tells of the goals that it has met, if there are new ones and that is due. */
+    /** Tells of the goals that it has met and of its answer so far, if there is news and that is due. */
     void reportSightings() {
         if (ended.isEmpty() && environment.nowMillis() - lookedAtMillis >= SIGHTINGS_MILLIS) {
             lookedAtMillis = environment.nowMillis();
             List<Sighting> sightings =
                     coordinator.map(Engine.Coordinator::sightings).orElse(List.of());
-            if (sightings.size() > toldSightings) {
+            Optional<Answer> interim = coordinator.flatMap(Engine.Coordinator::interim);
+if (sightings.size() > toldSightings || !interim.equals(toldInterim)) {
+toldInterim = interim;
                 toldSightings = sightings.size();
-                reports.accept(new Report.Sighted(spec.task().run(), spec.number(), Sightings.of(sightings)));
+                reports.accept(new Report.Sighted(spec.task().run(), spec.number(), Sightings.of(sightings, interim)));
             }
         }
     }
@@ -102,6 +106,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     void repeat() {
         reports.accept(new Report.Running(spec));
         toldSightings = 0;
+toldInterim = Optional.empty();
         pending.values().forEach(commit -> reports.accept(commit.report()));
         ended.ifPresent(reports);
     }

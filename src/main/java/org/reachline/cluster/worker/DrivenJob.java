@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.check.Answer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -102,8 +103,9 @@ final class DrivenJob implements Engine.TaskRequests {
         return Optional.ofNullable(sighted.get(run)).map(Sightings::unpack).orElse(List.of());
     }
 
-    @Override
-    public void confirm(String run) {
+    @Override public Optional<Answer> interim(String run) { return Optional.ofNullable(sighted.get(run)).flatMap(Sightings::unpackInterim); }
+
+@Override public void confirm(String run) {
         whileDriven(() -> {
             if (open.containsKey(run) && confirmed.add(run)) {
                 reports.accept(new Report.Confirm(id, run));

@@ -1,5 +1,7 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.check.Answer;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -51,7 +53,10 @@ public interface Engine {
             return List.of();
         }
 
-        void resize(List<Assignment.Member> members);
+        /** See {@link org.reachline.check.TaskRun#interim}. It is the very same until there is a fuller one. */
+default Optional<Answer> interim() { return Optional.empty(); }
+
+void resize(List<Assignment.Member> members);
 
         void suspend();
 
@@ -70,7 +75,10 @@ public interface Engine {
             return List.of();
         }
 
-        void confirm(String run);
+        /** Returns the answer so far of a run that is asked for. */
+default Optional<Answer> interim(String run) { return Optional.empty(); }
+
+void confirm(String run);
 
         void withdraw(String run);
     }

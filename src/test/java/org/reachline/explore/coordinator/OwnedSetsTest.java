@@ -51,7 +51,7 @@ class OwnedSetsTest {
             try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
                 GoalSearch search = new GoalSearch(task, owners.sets);
                 List<Witness> witnesses = new ArrayList<>(search.timeLocks(
-                        IntStream.range(0, expected.shares().size()).boxed().toList()));
+                        IntStream.range(0, expected.shares().size()).boxed().toList(), _ -> {}));
                 expected.witnesses().forEach(plain -> witnesses.add(search.witness(plain.goal())));
                 witnesses.forEach(witness -> kinds.add(witness.goal().kind()));
 

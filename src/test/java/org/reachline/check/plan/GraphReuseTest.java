@@ -215,7 +215,7 @@ final class GraphReuseTest {
     void aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering() {
         keepGraphOf(countdown(""));
 
-        assertThat(plan(countdown("invariant calm : m.idle == 0"), new MemoryPool(0)).source()).isEqualTo(Source.STORED);
+        assertThat(plan(countdown("invariant calm : m.idle == 0"), memory).source()).isEqualTo(Source.STORED);
     }
 
     @Test
@@ -224,7 +224,7 @@ final class GraphReuseTest {
         String far = "invariant far : m.left > 120000 ";
         keepGraphOf(countdown(near + far));
 
-        Answer beside = plan(countdown(near + far + "invariant calm : m.idle == 0"), new MemoryPool(0));
+        Answer beside = plan(countdown(near + far + "invariant calm : m.idle == 0"), memory);
         Answer alone = plan(countdown(far), memory);
 
         assertThat(beside.source()).isEqualTo(Source.STORED);

@@ -41,6 +41,6 @@ final class LateTracingTest {
         }
         memory.release(held);
 
-        assertThat(found.join()).extracting(Witness::path).containsExactly(Witness.Path.WHOLE, Witness.Path.TOO_LONG);
+        assertThat(found.join()).extracting(Witness::path).containsExactly(Witness.Path.WHOLE, Witness.Path.CROWDED_OUT);
     }
 }

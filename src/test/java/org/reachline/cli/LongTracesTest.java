@@ -54,18 +54,39 @@ final class LongTracesTest {
     }
 
     @Test
-    @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
+    void aGoalOnTheWayToOneThatIsTooFarHasItsTraceInAComposition() throws IOException {
+        assertThat(traceLengths("""
+                module Stock { place left = 260000  transition take : left -> }
+                configuration A { instance s : Stock  invariant some : s.left > 120000 }
+                """, "--method=compose")).containsExactly(140_000);
+    }
+
+@Test void anExitThatLeadsToNoFindingLeavesRoomForOneThatDoes() throws IOException {
+        assertThat(traceLengths("""
+                configuration A { instance o : Order(130000) }
+                configuration B { instance o : Order(1) }
+                configuration C { instance o : Order(2)  invariant some : o.todo }
+                initial A
+                switch toB : A -> B when o.made >= 125000  switch toC : A -> C when not o.todo
+                """)).containsExactly(130_003);
+    }
+
+@Test @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
     void aFindingHasItsTraceHoweverLong() throws IOException {
         assertThat(traceLengths("configuration A { instance o : Order(250001)  invariant some : o.todo }"))
                 .containsExactly(250_001);
     }
 
     private List<Integer> traceLengths(String declarations) throws IOException {
+return traceLengths(declarations, "--method=auto");
+}
+
+private List<Integer> traceLengths(String declarations, String method) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), ORDER + declarations);
         Run run = Run.of(
                 "check",
                 model,
-                "--json",
+                "--json", method,
                 "--keep-graph",
                 "--data",
                 folder.resolve("data"),

@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import org.reachline.model.Formula;
+import org.reachline.model.Switch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -111,7 +113,20 @@ final class Agenda {
                 claims);
     }
 
-    /** If that cannot be told, either answer serves as long as the entry is never entered. */
+    /** Returns a part in which the paths to some exits have no rivals, but for urgent exits, which bear on its states. */
+ModelPart cutForExits(Set<Integer> entries, Set<Goal> exits) {
+List<Switch> switches = new ArrayList<>(model.switches());
+for (int index : groups.exitsFrom(groups.closureWithinGroup(entries))) {
+Switch exit = switches.get(index);
+if (!exit.urgent() && !exits.contains(new Goal(Goal.Kind.EXIT, exit.source(), index))) {
+switches.set(index, exit.withGuard(new Formula.Not(Formula.always())));
+}
+}
+Model closed = new Model(model.configurations(), switches, model.rules(), model.initial());
+return ModelPart.cut(ModelPart.withInvariants(closed, _ -> List.of()), groups, entries, null, _ -> false, new PartClaims(closed, List.of()));
+}
+
+/** If that cannot be told, either answer serves as long as the entry is never entered. */
     private boolean isDeadEnd(int entry) {
         try {
             return !undecided.contains(entry) && !standstills.canMove(State.declared(model, entry));
@@ -164,7 +179,13 @@ final class Agenda {
         return traces;
     }
 
-    /** Replays and names some findings, whose entries are confirmed. */
+    /** Returns routes to some confirmed entries. */
+Routes routesTo(Collection<Integer> entries) { return confirmations.routesTo(entries); }
+
+/** Takes another path to an exit. */
+void addExit(Witness exit) { confirmations.add(exit); }
+
+/** Replays and names some findings, whose entries are confirmed. */
     Map<Goal, Counterexample> counterexamples(List<Witness> findings) {
         return counterexamples(findings, new TraceRoom());
     }

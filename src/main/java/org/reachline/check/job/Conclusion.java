@@ -44,6 +44,7 @@ final class Conclusion {
     private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
 
     private final OpenFaults faults;
+private final CrowdedPaths crowded;
     private final List<Witness> reported = new ArrayList<>();
     private final List<Doubt> doubts = new ArrayList<>();
     private final @Nullable DroppedClaims dropped;
@@ -56,6 +57,7 @@ final class Conclusion {
         this.answers = answers;
 
         faults = new OpenFaults(parsed, agenda.traces());
+crowded = new CrowdedPaths(agenda, answers);
         dropped = agenda.whyClaimsAreDropped()
                 .map(_ -> new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim)))
                 .orElse(null);
@@ -98,16 +100,15 @@ final class Conclusion {
                 .flatMap(answer -> answer.part().entries().stream())
                 .sorted()
                 .toList();
-        return Stream.concat(
-                        faults.questions(doubts, agenda.groups(), entries).stream(),
-                        Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()))
+        return Streams.concat(faults.questions(doubts, agenda.groups(), entries).stream(),
+                        Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()), crowded.questions(reported).stream())
                 .toList();
     }
 
     /** Each of the {@link #questions} has been answered or given up. */
     Result.Complete result(JobLabel label, Work work) {
         List<Witness> found =
-                Stream.concat(reported.stream(), faults.witnesses().stream()).toList();
+                Streams.concat(reported.stream(), faults.witnesses().stream(), crowded.findings().stream()).toList();
         List<Verdict> own = dropped == null ? agenda.verdicts(answers) : dropped.verdicts();
         List<Undecided> undecided = new ArrayList<>();
         faults.remaining()

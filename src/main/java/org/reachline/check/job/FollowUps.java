@@ -101,7 +101,7 @@ run.cancel();
         }
         ModelPart part = question.part();
         if (failure == null) {
-            question.answered().accept(part.lift(answer, new TraceBudget(Witness.MAX_MOVES)::admit));
+            question.answered().accept(part.lift(answer, new TraceBudget(Witness.MAX_MOVES)::admitFromAnswer));
             work = work.plus(answer.outcome().work());
         } else {
             question.unanswered().accept(part.canonical().restoreNames(Failures.describe(failure)));

@@ -1,5 +1,11 @@
 package org.reachline.check.job;
 
+import java.util.function.ToIntFunction;
+import java.util.Map;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Comparator;
+import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,7 +18,10 @@ import org.reachline.task.Witness;
 final class TraceBudget {
     private final FiringBudget firings = new FiringBudget();
     private final ShortestTraces<Witness> findings;
-    private final int mostMoves;
+    /** The lengths of the findings' traces that gave way. */
+private final Map<Goal, Integer> gaveWay = new HashMap<>();
+
+private final int mostMoves;
     private long movesLeft;
 
     /** No trace of more than {@code mostMoves} is admitted. */
@@ -45,6 +54,26 @@ final class TraceBudget {
         Set<Witness> longest = Sets.newIdentityHashSet();
         Stream.concat(answer.findings(), answer.timeLocks())
                 .forEach(witness -> longest.addAll(findings.add(witness, witness.moves())));
-        return longest;
+        longest.forEach(witness -> gaveWay.merge(witness.goal(), witness.moves().size(), Math::min));
+return longest;
+    }
+
+    /** Returns those of a result's findings whose traces gave way here, and yet are among its shortest that fit together. */
+    List<Goal> withRoomAmong(List<Witness> reported) {
+        ToIntFunction<Witness> length = witness -> witness.traceLeftOut() ? gaveWay.getOrDefault(witness.goal(), Integer.MAX_VALUE) : witness.moves().size();
+        List<Goal> fitting = new ArrayList<>();
+        long moves = 0;
+        for (Witness witness : reported.stream().sorted(Comparator.comparingInt(length)).toList()) {
+            moves += length.applyAsInt(witness);
+            if (moves <= mostMoves && witness.traceLeftOut()) {
+                fitting.add(witness.goal());
+            }
+        }
+        return fitting;
+    }
+
+    /** Returns an unused budget of the same size. */
+    TraceBudget another() {
+        return new TraceBudget(mostMoves);
     }
 }

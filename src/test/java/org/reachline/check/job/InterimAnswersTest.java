@@ -41,7 +41,7 @@ final class InterimAnswersTest {
             configuration A { instance o : Order(3)  invariant some : o.todo }
             configuration B { instance o : Order(5) }
             initial A
-            switch on : A -> B when not o.todo
+            switch next : A -> B when not o.todo
             """;
 
     @Test

@@ -1,7 +1,7 @@
 package org.reachline.check;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
 import org.reachline.shard.Sighting;

@@ -32,17 +32,17 @@ final class Attempt {
 
     private static final int WORK_PER_INTERIM = 16;
 
-private final Workshop workshop;
+    private final Workshop workshop;
     private final Meter meter;
     private @Nullable Reachability searching;
     private @Nullable SymbolicTask running;
     private boolean searched;
     private long statesKnown;
     private long nextEstimate;
-/** Null until the counts and the claims' verdicts are known. */
-private @Nullable Supplier<Outcome> interim;
+    /** Null until the counts and the claims' verdicts are known. */
+    private @Nullable Supplier<Outcome> interim;
 
-private long nextInterim;
+    private long nextInterim;
 
     /** {@code poll} is called about every millisecond, and may block or throw. */
     Attempt(Workshop workshop, Consumer<Attempt> poll) {
@@ -82,13 +82,15 @@ private long nextInterim;
     }
 
     /** Returns the outcome so far, if there is one and it has not lately been taken. */
-Optional<Outcome> takeInterim() {
-if (interim == null || meter.work() < nextInterim) { return Optional.empty(); }
-nextInterim = meter.work() + meter.work() / WORK_PER_INTERIM;
-return Optional.of(interim.get());
-}
+    Optional<Outcome> takeInterim() {
+        if (interim == null || meter.work() < nextInterim) {
+            return Optional.empty();
+        }
+        nextInterim = meter.work() + meter.work() / WORK_PER_INTERIM;
+        return Optional.of(interim.get());
+    }
 
-/** Whether it has failed in a search for a path. */
+    /** Whether it has failed in a search for a path. */
     boolean failedInTracing() {
         return running != null && running.isTracing();
     }
@@ -143,7 +145,13 @@ return Optional.of(interim.get());
                     .flatMap(layout -> layout.levels().stream())
                     .mapToLong(Level::exploredStates)
                     .sum();
-            return new Outcome(true, shares, witnesses, new Work(explored, 0, 0, 0, 0, 0), List.copyOf(verdicts), timeLocks.isPresent());
+            return new Outcome(
+                    true,
+                    shares,
+                    witnesses,
+                    new Work(explored, 0, 0, 0, 0, 0),
+                    List.copyOf(verdicts),
+                    timeLocks.isPresent());
         }
     }
 
@@ -153,7 +161,8 @@ return Optional.of(interim.get());
     }
 
     /** A lack of memory leaves them unknown, and the forest unfit for use, but the counts stand. */
-    private static Optional<List<Witness>> timeLocks(List<Integer> suspects, Supplier<ComposedSets> sets, Consumer<List<Witness>> known) {
+    private static Optional<List<Witness>> timeLocks(
+            List<Integer> suspects, Supplier<ComposedSets> sets, Consumer<List<Witness>> known) {
         try {
             return Optional.of(sets.get().timeLocks(suspects, known));
         } catch (NoVerdictException failure) {

@@ -1,7 +1,8 @@
 package org.reachline.compose;
 
-import org.reachline.task.Outcome;
 import java.util.List;
+import org.reachline.task.Outcome;
+
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
 @FunctionalInterface
 public interface Budget {
@@ -17,9 +18,9 @@ public interface Budget {
     default void allStatesKnown() {}
 
     /** Hears of the outcome so far, now and then, from when the counts and the claims' verdicts are known. */
-default void interim(Outcome outcome, List<ComponentUse> components) {}
+    default void interim(Outcome outcome, List<ComponentUse> components) {}
 
-/** Hears that the search for some path has lacked memory, so that the answer may come without it. */
+    /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
     default void lacksMemoryForPaths() {}
 
     /** Whether orders are tried before the work begins, which pays only on long tasks. No states are shown meanwhile. */

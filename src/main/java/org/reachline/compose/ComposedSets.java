@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.concurrent.Interruption;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -13,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
+import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Formula;
@@ -134,7 +134,8 @@ final class ComposedSets implements ReachableSets {
     }
 
     private Witness pathInto(TaskSet states, Goal goal) {
-        try (TaskSet own = new TaskSet(task, mode -> mode.index() == goal.configuration() ? states.in(mode) : Forest.EMPTY)) {
+        try (TaskSet own =
+                new TaskSet(task, mode -> mode.index() == goal.configuration() ? states.in(mode) : Forest.EMPTY)) {
             return paths.fromAnEntry(own, goal);
         }
     }

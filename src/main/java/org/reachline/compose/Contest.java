@@ -227,7 +227,7 @@ final class Contest {
             budget.allStatesKnown();
         }
         attempt.takeInterim().ifPresent(outcome -> budget.interim(ofWholeTask(outcome), List.copyOf(components)));
-polling = true;
+        polling = true;
         budget.poll(statesKnown);
         polling = false;
     }

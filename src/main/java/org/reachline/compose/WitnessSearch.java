@@ -39,9 +39,9 @@ final class WitnessSearch {
 
     private static final int MOST_FRESH_MISSES = 4;
     /** Thousands of goals may lie on one long path, so no more states than this are looked at to cut it short. */
-private static final long MOST_LOOKS_BACK = 20_000_000;
+    private static final long MOST_LOOKS_BACK = 20_000_000;
 
-private static final int TURN_GROWTH = 4;
+    private static final int TURN_GROWTH = 4;
     private static final int SOLE_TURN_FACTOR = 64;
     private static final int WALKS_FACTOR = 20;
 
@@ -59,7 +59,7 @@ private static final int TURN_GROWTH = 4;
     /** For how many goals in a row no path of their own was found. Each halves the work for the next one's. */
     private int freshMisses;
 
-private long looksBack;
+    private long looksBack;
 
     // The path that was spelt out last. Thousands of goals may end in one state.
     private @Nullable Witness latest;
@@ -218,7 +218,7 @@ private long looksBack;
             return false;
         }
         Visit end = visit.moves > found.mostMoves(target.goal().kind()) ? firstAmong(moments, visit) : visit;
-if (latest == null || !Objects.equals(end, latestEnd)) {
+        if (latest == null || !Objects.equals(end, latestEnd)) {
             latest = end.witnessOf(target.goal());
             latestEnd = end;
         }
@@ -227,17 +227,19 @@ if (latest == null || !Objects.equals(end, latestEnd)) {
     }
 
     /** A search that has joined another goal's path at its end may have passed its own goal long before. */
-private Visit firstAmong(Forest.Root moments, Visit end) {
-Visit first = end;
-for (Visit visit = end; visit != null && looksBack < MOST_LOOKS_BACK; visit = visit.parent) {
-looksBack++;
-meter.spend(1);
-if (visit.mode.index() == end.mode.index() && task.forest.contains(moments.get(), visit.state)) { first = visit; }
-}
-return first;
-}
+    private Visit firstAmong(Forest.Root moments, Visit end) {
+        Visit first = end;
+        for (Visit visit = end; visit != null && looksBack < MOST_LOOKS_BACK; visit = visit.parent) {
+            looksBack++;
+            meter.spend(1);
+            if (visit.mode.index() == end.mode.index() && task.forest.contains(moments.get(), visit.state)) {
+                first = visit;
+            }
+        }
+        return first;
+    }
 
-private void settle(Target target, Witness witness) {
+    private void settle(Target target, Witness witness) {
         found.add(witness);
         requireNonNull(open.remove(target)).close();
     }

@@ -1,7 +1,7 @@
 package org.reachline.explore;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;

@@ -41,10 +41,10 @@ public record Switch(
     }
 
     public Switch withGuard(Formula other) {
-return new Switch(name, source, target, other, kept, keepsAll, urgent, deadEnd, location);
-}
+        return new Switch(name, source, target, other, kept, keepsAll, urgent, deadEnd, location);
+    }
 
-/** Whether it leads outside, to where the line can move by itself again. */
+    /** Whether it leads outside, to where the line can move by itself again. */
     public boolean leadsToMovement() {
         return target == OUTSIDE && !deadEnd;
     }

@@ -1,11 +1,11 @@
 package org.reachline.property;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.Collections;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
@@ -96,7 +96,9 @@ public final class ClaimJudge {
 
     private Verdict count(int set, TraceBuilder trace) {
         BigInteger states = sets.count(set);
-        return states.signum() == 0 ? new Verdict(true, states, null) : trace.showing(true, states, () -> trace.goTo(ReachableSets.ALL, set));
+        return states.signum() == 0
+                ? new Verdict(true, states, null)
+                : trace.showing(true, states, () -> trace.goTo(ReachableSets.ALL, set));
     }
 
     /** Doubles a value until no state reaches it, and then bisects. */

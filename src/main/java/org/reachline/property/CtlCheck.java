@@ -19,9 +19,7 @@ final class CtlCheck {
     }
 
     Verdict judge(StateFormula formula) {
-        return holds(formula)
-                ? new Verdict(true, null, null)
-                : trace.showing(false, null, () -> show(formula, false));
+        return holds(formula) ? new Verdict(true, null, null) : trace.showing(false, null, () -> show(formula, false));
     }
 
     /** Whether it holds at the end of the trace. All states are reachable from the initial one, which spares a search. */

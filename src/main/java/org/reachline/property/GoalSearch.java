@@ -1,10 +1,9 @@
 package org.reachline.property;
 
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -52,7 +51,9 @@ public final class GoalSearch {
                 }
             }
             known.accept(Witness.notYetTraced(locks.keySet()));
-return locks.entrySet().stream().map(lock -> pathInto(algebra, lock.getValue(), lock.getKey())).toList();
+            return locks.entrySet().stream()
+                    .map(lock -> pathInto(algebra, lock.getValue(), lock.getKey()))
+                    .toList();
         }
     }
 
@@ -93,7 +94,9 @@ return locks.entrySet().stream().map(lock -> pathInto(algebra, lock.getValue(), 
         return trace.showing(false, null, () -> {
             trace.goTo(ReachableSets.ALL, faulty);
             if (claim.fault() == Claim.Fault.ZERO_TIME_CYCLE) {
-                trace.loop(() -> trace.fireInto(faulty)); } });
+                trace.loop(() -> trace.fireInto(faulty));
+            }
+        });
     }
 
     /** Here a path goes on for as long as it can, also from a state at rest. */

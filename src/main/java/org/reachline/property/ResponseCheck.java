@@ -113,7 +113,8 @@ final class ResponseCheck {
             return trace.showing(false, BigInteger.valueOf(time), () -> {
                 int lasting = algebra.define(set -> stays.computeLasting(set, time));
                 trace.goTo(ReachableSets.ALL, algebra.intersection(starts, lasting));
-                trace.stay(stays, time); });
+                trace.stay(stays, time);
+            });
         }
     }
 }

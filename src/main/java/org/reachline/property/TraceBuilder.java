@@ -1,13 +1,12 @@
 package org.reachline.property;
 
-import org.jspecify.annotations.Nullable;
-import java.math.BigInteger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.interpreter.Edge;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
@@ -33,7 +33,7 @@ final class TraceBuilder {
     private final Interpreter interpreter;
     private final ReachableSets sets;
     private final Predicate<Verdict> mayBegin;
-private final long maxMoves;
+    private final long maxMoves;
     private final long maxFirings;
     private final List<Move> moves = new ArrayList<>();
     /**
@@ -57,12 +57,17 @@ private final long maxMoves;
     }
 
     /**
- * It gives up a trace that would have no room beside its rivals.
- *
- * @param mayBegin hears of a verdict that still lacks its trace, and tells whether to build that
- */
-    TraceBuilder(Interpreter interpreter, ReachableSets sets, State initial, ShortestTraces<?> rivals, Predicate<Verdict> mayBegin) {
-this.mayBegin = mayBegin;
+     * It gives up a trace that would have no room beside its rivals.
+     *
+     * @param mayBegin hears of a verdict that still lacks its trace, and tells whether to build that
+     */
+    TraceBuilder(
+            Interpreter interpreter,
+            ReachableSets sets,
+            State initial,
+            ShortestTraces<?> rivals,
+            Predicate<Verdict> mayBegin) {
+        this.mayBegin = mayBegin;
         this.interpreter = interpreter;
         this.sets = sets;
         maxMoves = rivals.mostMoves();
@@ -71,12 +76,12 @@ this.mayBegin = mayBegin;
     }
 
     /** Returns a verdict with the trace that some calls of this builder make, if it may begin. */
-Verdict showing(boolean holds, @Nullable BigInteger value, Runnable pieces) {
-Verdict untraced = new Verdict(holds, value, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
-return mayBegin.test(untraced) ? new Verdict(holds, value, build(pieces)) : untraced;
-}
+    Verdict showing(boolean holds, @Nullable BigInteger value, Runnable pieces) {
+        Verdict untraced = new Verdict(holds, value, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
+        return mayBegin.test(untraced) ? new Verdict(holds, value, build(pieces)) : untraced;
+    }
 
-/** Returns the trace that some calls of this builder make. */
+    /** Returns the trace that some calls of this builder make. */
     Verdict.Trace build(Runnable pieces) {
         try {
             pieces.run();

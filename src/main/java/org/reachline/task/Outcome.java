@@ -1,10 +1,10 @@
 package org.reachline.task;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The answer to a task: a share for each configuration and a witness for each reachable goal. A run that was told to
@@ -41,14 +41,17 @@ public record Outcome(
     public long missingPaths() {
         return Stream.concat(
                         witnesses.stream().map(Witness::path),
-                        verdicts.stream().flatMap(verdict -> Stream.ofNullable(verdict.trace())).map(Verdict.Trace::path))
+                        verdicts.stream()
+                                .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
+                                .map(Verdict.Trace::path))
                 .filter(path -> path == Witness.Path.NOT_FOUND)
                 .count();
     }
 
     /** Returns the same outcome, in which these witnesses stand for those of their goals. */
     public Outcome withWitnesses(List<Witness> better) {
-        List<Witness> firstOfEachGoalCounts = Stream.concat(better.stream(), witnesses.stream()).toList();
+        List<Witness> firstOfEachGoalCounts =
+                Stream.concat(better.stream(), witnesses.stream()).toList();
         return new Outcome(complete, shares, firstOfEachGoalCounts, work, verdicts, knowsTimeLocks);
     }
 

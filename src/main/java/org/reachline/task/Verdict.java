@@ -1,6 +1,7 @@
 package org.reachline.task;
 
 import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -33,7 +34,10 @@ public record Verdict(
 
     /** Returns the same verdict without its trace's moves, which are too many to keep. */
     public Verdict withoutMoves() {
-        return new Verdict(holds, value, Trace.leftOut(Witness.Path.lackingRoom(requireNonNull(trace).moves())));
+        return new Verdict(
+                holds,
+                value,
+                Trace.leftOut(Witness.Path.lackingRoom(requireNonNull(trace).moves())));
     }
 
     /** Returns the same verdict with its trace's moves in other terms. */

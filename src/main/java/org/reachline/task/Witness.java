@@ -1,8 +1,8 @@
 package org.reachline.task;
 
-import java.util.Collection;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Collection;
 import java.util.List;
 import org.reachline.model.Move;
 
@@ -61,10 +61,10 @@ public record Witness(Goal goal, int entry, List<Move> moves, Path path) {
     }
 
     public static List<Witness> notYetTraced(Collection<Goal> goals) {
-return goals.stream().map(goal -> untraced(goal, Path.NOT_FOUND)).toList();
-}
+        return goals.stream().map(goal -> untraced(goal, Path.NOT_FOUND)).toList();
+    }
 
-public boolean traceLeftOut() {
+    public boolean traceLeftOut() {
         return path != Path.WHOLE;
     }
 

@@ -61,7 +61,8 @@ final class LongTracesTest {
                 """, "--method=compose")).containsExactly(140_000);
     }
 
-@Test void anExitThatLeadsToNoFindingLeavesRoomForOneThatDoes() throws IOException {
+    @Test
+    void anExitThatLeadsToNoFindingLeavesRoomForOneThatDoes() throws IOException {
         assertThat(traceLengths("""
                 configuration A { instance o : Order(130000) }
                 configuration B { instance o : Order(1) }
@@ -71,22 +72,24 @@ final class LongTracesTest {
                 """)).containsExactly(130_003);
     }
 
-@Test @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
+    @Test
+    @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
     void aFindingHasItsTraceHoweverLong() throws IOException {
         assertThat(traceLengths("configuration A { instance o : Order(250001)  invariant some : o.todo }"))
                 .containsExactly(250_001);
     }
 
     private List<Integer> traceLengths(String declarations) throws IOException {
-return traceLengths(declarations, "--method=auto");
-}
+        return traceLengths(declarations, "--method=auto");
+    }
 
-private List<Integer> traceLengths(String declarations, String method) throws IOException {
+    private List<Integer> traceLengths(String declarations, String method) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), ORDER + declarations);
         Run run = Run.of(
                 "check",
                 model,
-                "--json", method,
+                "--json",
+                method,
                 "--keep-graph",
                 "--data",
                 folder.resolve("data"),

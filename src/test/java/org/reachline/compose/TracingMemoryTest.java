@@ -1,16 +1,15 @@
 package org.reachline.compose;
 
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.collect.Lists;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
@@ -44,22 +43,28 @@ final class TracingMemoryTest {
         composer.compose(counters(16, ""), _ -> withoutTrace.incrementAndGet());
         AtomicInteger polls = new AtomicInteger();
         List<Outcome> shown = new ArrayList<>();
-Budget limit = new Budget() {
-@Override public void poll(long statesKnown) {
-            if (polls.incrementAndGet() > 3 * withoutTrace.get()) {
-                throw new CancellationException();
+        Budget limit = new Budget() {
+            @Override
+            public void poll(long statesKnown) {
+                if (polls.incrementAndGet() > 3 * withoutTrace.get()) {
+                    throw new CancellationException();
+                }
             }
-}
 
-@Override public void interim(Outcome outcome, List<ComponentUse> components) { shown.add(outcome); }
+            @Override
+            public void interim(Outcome outcome, List<ComponentUse> components) {
+                shown.add(outcome);
+            }
         };
 
-        assertThatExceptionOfType(CancellationException.class).isThrownBy(() -> composer.compose(counters(16, "not"), limit));
+        assertThatExceptionOfType(CancellationException.class)
+                .isThrownBy(() -> composer.compose(counters(16, "not"), limit));
 
         assertThat(shown).isNotEmpty().allSatisfy(outcome -> {
-        assertThat(outcome.shares().getFirst().states()).isEqualTo(BigInteger.valueOf(161).pow(16));
-        assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
-        assertThat(outcome.definitive()).isFalse();
+            assertThat(outcome.shares().getFirst().states())
+                    .isEqualTo(BigInteger.valueOf(161).pow(16));
+            assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
+            assertThat(outcome.definitive()).isFalse();
         });
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.model.Formula;
-import org.reachline.model.Switch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -21,8 +19,10 @@ import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Claim;
+import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.model.Switch;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Verdict;
@@ -114,19 +114,25 @@ final class Agenda {
     }
 
     /** Returns a part in which the paths to some exits have no rivals, but for urgent exits, which bear on its states. */
-ModelPart cutForExits(Set<Integer> entries, Set<Goal> exits) {
-List<Switch> switches = new ArrayList<>(model.switches());
-for (int index : groups.exitsFrom(groups.closureWithinGroup(entries))) {
-Switch exit = switches.get(index);
-if (!exit.urgent() && !exits.contains(new Goal(Goal.Kind.EXIT, exit.source(), index))) {
-switches.set(index, exit.withGuard(new Formula.Not(Formula.always())));
-}
-}
-Model closed = new Model(model.configurations(), switches, model.rules(), model.initial());
-return ModelPart.cut(ModelPart.withInvariants(closed, _ -> List.of()), groups, entries, null, _ -> false, new PartClaims(closed, List.of()));
-}
+    ModelPart cutForExits(Set<Integer> entries, Set<Goal> exits) {
+        List<Switch> switches = new ArrayList<>(model.switches());
+        for (int index : groups.exitsFrom(groups.closureWithinGroup(entries))) {
+            Switch exit = switches.get(index);
+            if (!exit.urgent() && !exits.contains(new Goal(Goal.Kind.EXIT, exit.source(), index))) {
+                switches.set(index, exit.withGuard(new Formula.Not(Formula.always())));
+            }
+        }
+        Model closed = new Model(model.configurations(), switches, model.rules(), model.initial());
+        return ModelPart.cut(
+                ModelPart.withInvariants(closed, _ -> List.of()),
+                groups,
+                entries,
+                null,
+                _ -> false,
+                new PartClaims(closed, List.of()));
+    }
 
-/** If that cannot be told, either answer serves as long as the entry is never entered. */
+    /** If that cannot be told, either answer serves as long as the entry is never entered. */
     private boolean isDeadEnd(int entry) {
         try {
             return !undecided.contains(entry) && !standstills.canMove(State.declared(model, entry));
@@ -180,12 +186,16 @@ return ModelPart.cut(ModelPart.withInvariants(closed, _ -> List.of()), groups, e
     }
 
     /** Returns routes to some confirmed entries. */
-Routes routesTo(Collection<Integer> entries) { return confirmations.routesTo(entries); }
+    Routes routesTo(Collection<Integer> entries) {
+        return confirmations.routesTo(entries);
+    }
 
-/** Takes another path to an exit. */
-void addExit(Witness exit) { confirmations.add(exit); }
+    /** Takes another path to an exit. */
+    void addExit(Witness exit) {
+        confirmations.add(exit);
+    }
 
-/** Replays and names some findings, whose entries are confirmed. */
+    /** Replays and names some findings, whose entries are confirmed. */
     Map<Goal, Counterexample> counterexamples(List<Witness> findings) {
         return counterexamples(findings, new TraceRoom());
     }

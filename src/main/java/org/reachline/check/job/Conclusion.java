@@ -44,7 +44,7 @@ final class Conclusion {
     private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
 
     private final OpenFaults faults;
-private final CrowdedPaths crowded;
+    private final CrowdedPaths crowded;
     private final List<Witness> reported = new ArrayList<>();
     private final List<Doubt> doubts = new ArrayList<>();
     private final @Nullable DroppedClaims dropped;
@@ -57,7 +57,7 @@ private final CrowdedPaths crowded;
         this.answers = answers;
 
         faults = new OpenFaults(parsed, agenda.traces());
-crowded = new CrowdedPaths(agenda, answers);
+        crowded = new CrowdedPaths(agenda, answers);
         dropped = agenda.whyClaimsAreDropped()
                 .map(_ -> new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim)))
                 .orElse(null);
@@ -100,15 +100,18 @@ crowded = new CrowdedPaths(agenda, answers);
                 .flatMap(answer -> answer.part().entries().stream())
                 .sorted()
                 .toList();
-        return Streams.concat(faults.questions(doubts, agenda.groups(), entries).stream(),
-                        Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()), crowded.questions(reported).stream())
+        return Streams.concat(
+                        faults.questions(doubts, agenda.groups(), entries).stream(),
+                        Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()),
+                        crowded.questions(reported).stream())
                 .toList();
     }
 
     /** Each of the {@link #questions} has been answered or given up. */
     Result.Complete result(JobLabel label, Work work) {
-        List<Witness> found =
-                Streams.concat(reported.stream(), faults.witnesses().stream(), crowded.findings().stream()).toList();
+        List<Witness> found = Streams.concat(
+                        reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
+                .toList();
         List<Verdict> own = dropped == null ? agenda.verdicts(answers) : dropped.verdicts();
         List<Undecided> undecided = new ArrayList<>();
         faults.remaining()

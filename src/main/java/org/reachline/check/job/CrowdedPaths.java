@@ -2,8 +2,6 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,8 +11,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
@@ -40,7 +38,10 @@ final class CrowdedPaths {
     List<FollowUps.Question> questions(List<Witness> reported) {
         return Stream.concat(
                         ask(agenda.traces().withRoomAmong(reported), (part, _) -> part, findings::add),
-                        ask(exitsOnTheWayTo(reported), (part, exits) -> agenda.cutForExits(part.entries(), exits), agenda::addExit))
+                        ask(
+                                exitsOnTheWayTo(reported),
+                                (part, exits) -> agenda.cutForExits(part.entries(), exits),
+                                agenda::addExit))
                 .toList();
     }
 
@@ -74,7 +75,8 @@ final class CrowdedPaths {
     private Stream<FollowUps.Question> ask(
             List<Goal> goals, BiFunction<ModelPart, Set<Goal>, ModelPart> cut, Consumer<Witness> traced) {
         Map<Integer, Set<Goal>> byGroup = new TreeMap<>();
-        goals.forEach(goal -> byGroup.computeIfAbsent(agenda.groups().of(goal.configuration()), _ -> new HashSet<>()).add(goal));
+        goals.forEach(goal -> byGroup.computeIfAbsent(agenda.groups().of(goal.configuration()), _ -> new HashSet<>())
+                .add(goal));
         TraceBudget room = agenda.traces().another();
         return byGroup.values().stream()
                 .map(wanted -> new FollowUps.Question(

@@ -74,16 +74,16 @@ final class FollowUps {
     }
 
     /** Takes the answers so far of the tasks that have their verdicts, and ends those. */
-void takeInterims() {
-for (TaskRun run : List.copyOf(underWay.keySet())) {
-run.interim().ifPresent(answer -> {
-end(run, answer, null);
-run.cancel();
-});
-}
-}
+    void takeInterims() {
+        for (TaskRun run : List.copyOf(underWay.keySet())) {
+            run.interim().ifPresent(answer -> {
+                end(run, answer, null);
+                run.cancel();
+            });
+        }
+    }
 
-/** Ends all that remain. */
+    /** Ends all that remain. */
     void abandon(String cause) {
 
         Iterables.concat(underWay.values(), waiting)

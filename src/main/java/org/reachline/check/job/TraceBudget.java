@@ -1,13 +1,13 @@
 package org.reachline.check.job;
 
-import java.util.function.ToIntFunction;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.ArrayList;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.reachline.task.FiringBudget;
 import org.reachline.task.Goal;
@@ -19,9 +19,9 @@ final class TraceBudget {
     private final FiringBudget firings = new FiringBudget();
     private final ShortestTraces<Witness> findings;
     /** The lengths of the findings' traces that gave way. */
-private final Map<Goal, Integer> gaveWay = new HashMap<>();
+    private final Map<Goal, Integer> gaveWay = new HashMap<>();
 
-private final int mostMoves;
+    private final int mostMoves;
     private long movesLeft;
 
     /** No trace of more than {@code mostMoves} is admitted. */
@@ -55,15 +55,18 @@ private final int mostMoves;
         Stream.concat(answer.findings(), answer.timeLocks())
                 .forEach(witness -> longest.addAll(findings.add(witness, witness.moves())));
         longest.forEach(witness -> gaveWay.merge(witness.goal(), witness.moves().size(), Math::min));
-return longest;
+        return longest;
     }
 
     /** Returns those of a result's findings whose traces gave way here, and yet are among its shortest that fit together. */
     List<Goal> withRoomAmong(List<Witness> reported) {
-        ToIntFunction<Witness> length = witness -> witness.traceLeftOut() ? gaveWay.getOrDefault(witness.goal(), Integer.MAX_VALUE) : witness.moves().size();
+        ToIntFunction<Witness> length = witness -> witness.traceLeftOut()
+                ? gaveWay.getOrDefault(witness.goal(), Integer.MAX_VALUE)
+                : witness.moves().size();
         List<Goal> fitting = new ArrayList<>();
         long moves = 0;
-        for (Witness witness : reported.stream().sorted(Comparator.comparingInt(length)).toList()) {
+        for (Witness witness :
+                reported.stream().sorted(Comparator.comparingInt(length)).toList()) {
             moves += length.applyAsInt(witness);
             if (moves <= mostMoves && witness.traceLeftOut()) {
                 fitting.add(witness.goal());

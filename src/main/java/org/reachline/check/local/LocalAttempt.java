@@ -1,7 +1,7 @@
 package org.reachline.check.local;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.reachline.check.Answer;
@@ -45,9 +45,11 @@ final class LocalAttempt {
         return planned.sightings();
     }
 
-    Optional<Answer> interim() { return planned.interim(); }
+    Optional<Answer> interim() {
+        return planned.interim();
+    }
 
-CompletableFuture<Throwable> outOfRoom() {
+    CompletableFuture<Throwable> outOfRoom() {
         return planned.outOfRoom();
     }
 

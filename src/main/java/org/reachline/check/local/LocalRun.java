@@ -1,7 +1,7 @@
 package org.reachline.check.local;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -45,7 +45,7 @@ final class LocalRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private volatile List<Sighting> sightedEarlier = List.of();
     private volatile Optional<Answer> earlierInterim = Optional.empty();
-private int interruptions;
+    private int interruptions;
     private long crowdedUntilMillis = Long.MIN_VALUE;
 
     LocalRun(LocalRunner runner, byte[] task, CheckOptions options, RunHistory history) {
@@ -64,7 +64,7 @@ private int interruptions;
     /** Forgets its attempt, but not what that has met and counted. */
     void endAttempt() {
         sightedEarlier = sightings();
-earlierInterim = interim();
+        earlierInterim = interim();
         attempt = null;
     }
 
@@ -118,11 +118,12 @@ earlierInterim = interim();
     }
 
     @Override
-public Optional<Answer> interim() {
-return Optional.ofNullable(attempt).flatMap(LocalAttempt::interim).or(() -> earlierInterim);
-}
+    public Optional<Answer> interim() {
+        return Optional.ofNullable(attempt).flatMap(LocalAttempt::interim).or(() -> earlierInterim);
+    }
 
-@Override public void confirm() {
+    @Override
+    public void confirm() {
         runner.confirm(this);
     }
 

@@ -1,14 +1,14 @@
 package org.reachline.check.plan;
 
-import org.reachline.task.Outcome;
-import org.reachline.compose.ComponentUse;
-import org.reachline.check.Source;
-import org.reachline.check.Answer;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
 import org.reachline.compose.Budget;
+import org.reachline.compose.ComponentUse;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
 
 /**
  * The budget of a composition with no search beside it. It ends one that has worked for its allowance, plus a little
@@ -31,11 +31,12 @@ final class CompositionAlone implements Budget {
     }
 
     @Override
-public void interim(Outcome outcome, List<ComponentUse> used) {
-run.showInterim(new Answer(outcome, Source.COMPOSED, used));
-}
+    public void interim(Outcome outcome, List<ComponentUse> used) {
+        run.showInterim(new Answer(outcome, Source.COMPOSED, used));
+    }
 
-@Override public void poll(long statesKnown) {
+    @Override
+    public void poll(long statesKnown) {
         run.throwIfCancelled();
         worked = worked.plusNanos(lapNanos.getAsLong());
         run.showComposition(worked.toMillis(), true);

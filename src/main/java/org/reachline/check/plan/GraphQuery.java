@@ -1,20 +1,20 @@
 package org.reachline.check.plan;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.canonical.Numbering;
 import org.reachline.markings.MarkingDiagram;
@@ -62,8 +62,9 @@ final class GraphQuery {
         keptWitnesses = Maps.uniqueIndex(kept.outcome().witnesses(), Witness::goal);
         shares = new Share[keptModel.configurations().size()];
         compare(unpacked);
-        boolean crowded = keptWitnesses.values().stream().anyMatch(witness -> witness.path() == Witness.Path.CROWDED_OUT);
-List<Goal> dropped = crowded ? tracedGoalsThatAreDropped() : List.of();
+        boolean crowded =
+                keptWitnesses.values().stream().anyMatch(witness -> witness.path() == Witness.Path.CROWDED_OUT);
+        List<Goal> dropped = crowded ? tracedGoalsThatAreDropped() : List.of();
         sameExits = dropped.stream().noneMatch(goal -> goal.kind() == Goal.Kind.EXIT);
         sameFindings = dropped.stream().allMatch(goal -> goal.kind() == Goal.Kind.EXIT);
         for (int index = 0; index < shares.length; index++) {
@@ -104,7 +105,10 @@ List<Goal> dropped = crowded ? tracedGoalsThatAreDropped() : List.of();
      */
     List<Verdict> verdicts(List<byte[]> claims, BiFunction<Task, List<Sighting>, List<Witness>> tracer) {
         Map<ByteBuffer, Verdict> known = new HashMap<>();
-        boolean sameRivals = claims.stream().map(ByteBuffer::wrap).collect(Collectors.toSet()).containsAll(tracedClaims());
+        boolean sameRivals = claims.stream()
+                .map(ByteBuffer::wrap)
+                .collect(Collectors.toSet())
+                .containsAll(tracedClaims());
         for (int index = 0; index < kept.claims().size(); index++) {
             Verdict verdict = kept.outcome().verdicts().get(index);
             if (!verdict.equals(Verdict.UNDECIDED)

@@ -1,11 +1,11 @@
 package org.reachline.check.plan;
 
 import com.google.common.collect.Lists;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -93,10 +93,11 @@ final class GraphReuse {
             }
             run.showSightings(query.sightings());
             Function<List<Witness>, Answer> with = sighted -> {
-            List<Witness> witnesses = new ArrayList<>(query.witnesses());
-            witnesses.addAll(sighted);
-            Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
-            return Answer.reusing(new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()));
+                List<Witness> witnesses = new ArrayList<>(query.witnesses());
+                witnesses.addAll(sighted);
+                Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
+                return Answer.reusing(
+                        new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()));
             };
             run.showInterim(with.apply(Witness.notYetTraced(Lists.transform(query.sightings(), Sighting::goal))));
             return Optional.of(with.apply(tracing.trace(task, query.sightings())));

@@ -173,11 +173,12 @@ final class MethodRace {
         }
 
         @Override
-public void interim(Outcome outcome, List<ComponentUse> used) {
-run.showInterim(new Answer(outcome, Source.COMPOSED, used));
-}
+        public void interim(Outcome outcome, List<ComponentUse> used) {
+            run.showInterim(new Answer(outcome, Source.COMPOSED, used));
+        }
 
-@Override public void lacksMemoryForPaths() {
+        @Override
+        public void lacksMemoryForPaths() {
             lacksPaths = true;
         }
 

@@ -1,15 +1,14 @@
 package org.reachline.check.plan;
 
-import org.reachline.task.Outcome;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,7 @@ import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
+import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 
 /**
@@ -31,10 +31,10 @@ import org.reachline.task.Progress;
  */
 final class PlannedRun implements TaskRun {
     private static final Comparator<Outcome> FULLEST_LAST = Comparator.comparing(Outcome::knowsTimeLocks)
-.thenComparing(Outcome::missingPaths, Comparator.reverseOrder());
+            .thenComparing(Outcome::missingPaths, Comparator.reverseOrder());
 
-private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
-private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
+    private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final CompletableFuture<Throwable> outOfRoom = new CompletableFuture<>();
     private final Function<List<Member>, Exploration> explorer;
     private volatile List<Member> members;
@@ -107,18 +107,21 @@ private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     }
 
     /** It is the very same answer until a fuller one is known. */
-@Override
-public Optional<Answer> interim() {
-Optional.ofNullable(exploration).flatMap(Exploration::interim).ifPresent(outcome -> showInterim(new Answer(outcome, Source.EXPLORED, List.of())));
-return Optional.ofNullable(interim.get());
-}
+    @Override
+    public Optional<Answer> interim() {
+        Optional.ofNullable(exploration)
+                .flatMap(Exploration::interim)
+                .ifPresent(outcome -> showInterim(new Answer(outcome, Source.EXPLORED, List.of())));
+        return Optional.ofNullable(interim.get());
+    }
 
-/** Takes one method's answer so far. */
-void showInterim(Answer shown) {
-interim.updateAndGet(held -> held == null || FULLEST_LAST.compare(shown.outcome(), held.outcome()) > 0 ? shown : held);
-}
+    /** Takes one method's answer so far. */
+    void showInterim(Answer shown) {
+        interim.updateAndGet(
+                held -> held == null || FULLEST_LAST.compare(shown.outcome(), held.outcome()) > 0 ? shown : held);
+    }
 
-/** Takes the goals that a kept graph meets. */
+    /** Takes the goals that a kept graph meets. */
     void showSightings(List<Sighting> found) {
         queried = found;
     }

@@ -1,12 +1,12 @@
 package org.reachline.check.plan;
 
-import java.util.Optional;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -101,9 +101,13 @@ public final class SharedRuns implements TaskRunner {
 
         @Override
         public List<Sighting> sightings() {
-            return shared.run().sightings(); }
+            return shared.run().sightings();
+        }
 
-@Override public Optional<Answer> interim() { return shared.run().interim(); }
+        @Override
+        public Optional<Answer> interim() {
+            return shared.run().interim();
+        }
 
         @Override
         public CompletableFuture<Void> missedStore() {

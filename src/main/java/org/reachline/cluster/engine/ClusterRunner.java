@@ -159,9 +159,13 @@ final class ClusterRunner implements TaskRunner {
             return asked.map(requests::sightings).orElse(List.of());
         }
 
-        @Override public synchronized Optional<Answer> interim() { return asked.flatMap(requests::interim); }
+        @Override
+        public synchronized Optional<Answer> interim() {
+            return asked.flatMap(requests::interim);
+        }
 
-@Override public synchronized void confirm() {
+        @Override
+        public synchronized void confirm() {
             if (!confirmed) {
                 confirmed = true;
                 asked.ifPresent(requests::confirm);

@@ -1,7 +1,7 @@
 package org.reachline.cluster.engine;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.reachline.check.Answer;
@@ -72,9 +72,13 @@ final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public List<Sighting> sightings() {
-        return run.sightings(); }
+        return run.sightings();
+    }
 
-@Override public Optional<Answer> interim() { return run.interim(); }
+    @Override
+    public Optional<Answer> interim() {
+        return run.interim();
+    }
 
     @Override
     public void resize(List<Assignment.Member> members) {

@@ -1,10 +1,10 @@
 package org.reachline.cluster.protocol;
 
-import java.util.stream.LongStream;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.reachline.check.Answer;
 import org.reachline.check.ConfigurationResult;
@@ -60,14 +60,14 @@ public final class LongTraces {
                 .toList();
         Outcome shorter = new Outcome(
                 whole.complete(), whole.shares(), witnesses, whole.work(), verdicts, whole.knowsTimeLocks());
-        return largest == 0
-                ? Optional.empty()
-                : Optional.of(answer.withOutcome(shorter));
+        return largest == 0 ? Optional.empty() : Optional.of(answer.withOutcome(shorter));
     }
 
     /** Leaves out the longest traces, until the moves and firings of the rest are no more than {@code most}. */
     static Answer within(Answer answer, long most) {
-        return sizes(answer.outcome()).sum() <= most ? answer : within(fewer(answer).orElseThrow(), most);
+        return sizes(answer.outcome()).sum() <= most
+                ? answer
+                : within(fewer(answer).orElseThrow(), most);
     }
 
     private static LongStream sizes(Outcome outcome) {

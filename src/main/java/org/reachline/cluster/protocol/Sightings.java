@@ -1,11 +1,11 @@
 package org.reachline.cluster.protocol;
 
-import org.reachline.check.TaskRun;
-import org.reachline.check.Answer;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.TaskRun;
 import org.reachline.shard.Sighting;
 
 /**
@@ -15,8 +15,9 @@ import org.reachline.shard.Sighting;
  * @param interim its {@link TaskRun#interim answer so far}, if it has one
  */
 public record Sightings(int count, Packed packed, @Nullable Packed interim) {
-/** Its paths may have so many moves and firings, since the leader holds it and passes it to each job that waits. */
-private static final int MOST_INTERIM_MOVES = 100_000;
+    /** Its paths may have so many moves and firings, since the leader holds it and passes it to each job that waits. */
+    private static final int MOST_INTERIM_MOVES = 100_000;
+
     private static final int MOST_PLACES = 1 << 18;
 
     /** Packs the first few, and exits last. */
@@ -29,18 +30,27 @@ private static final int MOST_INTERIM_MOVES = 100_000;
                 places += 1 + sighting.marking().length;
             }
         }
-        return new Sightings(all.size(), Packed.ofValue(kept), interim.map(answer -> Packed.ofValue(LongTraces.within(answer, MOST_INTERIM_MOVES))).filter(answer -> answer.size() <= Message.MAX_CARGO_BYTES / 2).orElse(null));
+        return new Sightings(
+                all.size(),
+                Packed.ofValue(kept),
+                interim.map(answer -> Packed.ofValue(LongTraces.within(answer, MOST_INTERIM_MOVES)))
+                        .filter(answer -> answer.size() <= Message.MAX_CARGO_BYTES / 2)
+                        .orElse(null));
     }
 
     /** An attempt that starts again from the beginning has met less than the one before it. */
     public Sightings orMore(Sightings other) {
         Sightings more = other.count > count ? other : this;
-return new Sightings(more.count, more.packed, other.interim == null ? interim : other.interim);
-}
+        return new Sightings(more.count, more.packed, other.interim == null ? interim : other.interim);
+    }
 
-public int size() { return packed.size() + (interim == null ? 0 : interim.size()); }
+    public int size() {
+        return packed.size() + (interim == null ? 0 : interim.size());
+    }
 
-public Optional<Answer> unpackInterim() { return Optional.ofNullable(interim).map(answer -> answer.unpack(Answer.class)); }
+    public Optional<Answer> unpackInterim() {
+        return Optional.ofNullable(interim).map(answer -> answer.unpack(Answer.class));
+    }
 
     public List<Sighting> unpack() {
         return List.of(packed.unpack(Sighting[].class));

@@ -67,7 +67,7 @@ final class Parking {
     void add(Job job, long nowMillis) {
         long restMillis = FIRST_REST_MILLIS << Math.min(MOST_DOUBLINGS, job.drives - 1);
         // Before its time limit, its driver must have heard what its tasks have met and counted.
-wakeAtMillis.put(job, nowMillis + Math.min(restMillis, millisToTimeLimit.applyAsLong(job) - QUIET_MILLIS));
+        wakeAtMillis.put(job, nowMillis + Math.min(restMillis, millisToTimeLimit.applyAsLong(job) - QUIET_MILLIS));
         job.owner.parkedJobs++;
     }
 

@@ -1,12 +1,12 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.check.Answer;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;
@@ -37,7 +37,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     private AttemptSpec spec;
     private int commits;
     private int toldSightings;
-private Optional<Answer> toldInterim = Optional.empty();
+    private Optional<Answer> toldInterim = Optional.empty();
     private long lookedAtMillis;
     private Optional<Engine.Coordinator> coordinator = Optional.empty();
     private Optional<Report> ended = Optional.empty();
@@ -71,8 +71,8 @@ private Optional<Answer> toldInterim = Optional.empty();
             List<Sighting> sightings =
                     coordinator.map(Engine.Coordinator::sightings).orElse(List.of());
             Optional<Answer> interim = coordinator.flatMap(Engine.Coordinator::interim);
-if (sightings.size() > toldSightings || !interim.equals(toldInterim)) {
-toldInterim = interim;
+            if (sightings.size() > toldSightings || !interim.equals(toldInterim)) {
+                toldInterim = interim;
                 toldSightings = sightings.size();
                 reports.accept(new Report.Sighted(spec.task().run(), spec.number(), Sightings.of(sightings, interim)));
             }
@@ -106,7 +106,7 @@ toldInterim = interim;
     void repeat() {
         reports.accept(new Report.Running(spec));
         toldSightings = 0;
-toldInterim = Optional.empty();
+        toldInterim = Optional.empty();
         pending.values().forEach(commit -> reports.accept(commit.report()));
         ended.ifPresent(reports);
     }

@@ -1,6 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.check.Answer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
@@ -103,9 +103,13 @@ final class DrivenJob implements Engine.TaskRequests {
         return Optional.ofNullable(sighted.get(run)).map(Sightings::unpack).orElse(List.of());
     }
 
-    @Override public Optional<Answer> interim(String run) { return Optional.ofNullable(sighted.get(run)).flatMap(Sightings::unpackInterim); }
+    @Override
+    public Optional<Answer> interim(String run) {
+        return Optional.ofNullable(sighted.get(run)).flatMap(Sightings::unpackInterim);
+    }
 
-@Override public void confirm(String run) {
+    @Override
+    public void confirm(String run) {
         whileDriven(() -> {
             if (open.containsKey(run) && confirmed.add(run)) {
                 reports.accept(new Report.Confirm(id, run));

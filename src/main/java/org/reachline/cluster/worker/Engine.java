@@ -1,11 +1,11 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.check.Answer;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Answer;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
@@ -54,9 +54,11 @@ public interface Engine {
         }
 
         /** See {@link org.reachline.check.TaskRun#interim}. It is the very same until there is a fuller one. */
-default Optional<Answer> interim() { return Optional.empty(); }
+        default Optional<Answer> interim() {
+            return Optional.empty();
+        }
 
-void resize(List<Assignment.Member> members);
+        void resize(List<Assignment.Member> members);
 
         void suspend();
 
@@ -76,9 +78,11 @@ void resize(List<Assignment.Member> members);
         }
 
         /** Returns the answer so far of a run that is asked for. */
-default Optional<Answer> interim(String run) { return Optional.empty(); }
+        default Optional<Answer> interim(String run) {
+            return Optional.empty();
+        }
 
-void confirm(String run);
+        void confirm(String run);
 
         void withdraw(String run);
     }

@@ -31,7 +31,7 @@ final class AfterCount implements AutoCloseable {
     private final CountedOwners owners;
     private final Paths paths;
     private final Consumer<Findings> interim;
-private final Consumer<Findings> then;
+    private final Consumer<Findings> then;
     private final OwnedSets sets;
     private Coroutine running = new Coroutine();
     private Stage stage = Stage.CLAIMS;
@@ -52,16 +52,22 @@ private final Consumer<Findings> then;
     }
 
     /**
- * @param interim hears what is known, from when the claims are judged. Its verdicts gain their traces later.
- * @param then is called once the owners are no longer needed
- */
-    AfterCount(Session session, Ledger ledger, CountedOwners owners, Paths paths, Consumer<Findings> interim, Consumer<Findings> then) {
+     * @param interim hears what is known, from when the claims are judged. Its verdicts gain their traces later.
+     * @param then is called once the owners are no longer needed
+     */
+    AfterCount(
+            Session session,
+            Ledger ledger,
+            CountedOwners owners,
+            Paths paths,
+            Consumer<Findings> interim,
+            Consumer<Findings> then) {
         this.session = session;
         this.ledger = ledger;
         this.owners = owners;
         this.paths = paths;
         this.interim = interim;
-this.then = then;
+        this.then = then;
         task = session.space().task();
         sets = new OwnedSets(task.model(), orders -> running.await(answered -> owners.run(orders, answered)));
     }
@@ -98,7 +104,7 @@ this.then = then;
 
     private void seekPaths(List<Witness> locks) {
         timeLocks = locks;
-showInterim(locks);
+        showInterim(locks);
         stage = Stage.FORWARD_PATHS;
         paths.retry();
         backwardFromNanos = session.nanoTime() + session.environment().limits().forwardPathNanos();

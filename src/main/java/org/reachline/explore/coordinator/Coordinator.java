@@ -42,7 +42,7 @@ public final class Coordinator extends Actor {
     private static final long PROOF_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long INTERIM_NANOS = TimeUnit.SECONDS.toNanos(1);
-/** The effort for the paths of a search that has no verdict. */
+    /** The effort for the paths of a search that has no verdict. */
     private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
     private final Session session;
@@ -64,10 +64,10 @@ public final class Coordinator extends Actor {
     private @Nullable Runnable restart;
     private @Nullable AfterCount afterCount;
     /** What the interim outcome says besides the counts. Null until there is one. */
-private AfterCount.@Nullable Findings judged;
+    private AfterCount.@Nullable Findings judged;
 
-private long interimNanos;
-private @Nullable Paths paths;
+    private long interimNanos;
+    private @Nullable Paths paths;
     private @Nullable Tracing tracing;
     private @Nullable NoVerdictException noVerdict;
 
@@ -83,7 +83,8 @@ private @Nullable Paths paths;
                             goals,
                             session.environment().memory(),
                             session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), Seat.COORDINATOR))));
-            afterCount = new AfterCount(session, ledger, owners, paths(), Coordinator.this::showInterim, found -> finish(true, found));
+            afterCount = new AfterCount(
+                    session, ledger, owners, paths(), Coordinator.this::showInterim, found -> finish(true, found));
             afterCount.start();
         }
 
@@ -175,9 +176,9 @@ private @Nullable Paths paths;
             handle.showSightings(ledger.sightings());
         }
         if (judged != null && session.nanoTime() - interimNanos >= INTERIM_NANOS) {
-showInterim(judged);
-}
-if (tracing != null) {
+            showInterim(judged);
+        }
+        if (tracing != null) {
             traceSome(tracing);
             return 0;
         }
@@ -232,7 +233,7 @@ if (tracing != null) {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
-judged = null;
+        judged = null;
         scouting.stop();
         endAfterCount();
         checkpoints.abandonDraft();
@@ -250,7 +251,7 @@ judged = null;
             paths().close();
         }
         List<Share> shares = complete ? ledger.shares(session.space().task().model()) : List.of();
-List<Sighting> goals = complete
+        List<Sighting> goals = complete
                 ? ledger.sightings()
                 : ledger.faults(options.passedOver()).subList(0, 1);
         trace(goals, Long.MAX_VALUE, witnesses -> {
@@ -262,7 +263,8 @@ List<Sighting> goals = complete
     private void showInterim(AfterCount.Findings found) {
         judged = found;
         interimNanos = session.nanoTime();
-        handle.showInterim(outcome(ledger.shares(session.space().task().model()), paths().witnesses(ledger.sightings()), found));
+        handle.showInterim(
+                outcome(ledger.shares(session.space().task().model()), paths().witnesses(ledger.sightings()), found));
     }
 
     /** A search that was stopped has no shares. */

@@ -1,7 +1,7 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
@@ -22,7 +22,7 @@ final class Handle implements Exploration {
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
-private volatile boolean suspending;
+    private volatile boolean suspending;
     private volatile boolean paused;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
@@ -47,9 +47,13 @@ private volatile boolean suspending;
 
     @Override
     public List<Sighting> sightings() {
-        return sightings; }
+        return sightings;
+    }
 
-@Override public Optional<Outcome> interim() { return interim; }
+    @Override
+    public Optional<Outcome> interim() {
+        return interim;
+    }
 
     @Override
     public List<MarkingDiagram> markings() {
@@ -114,9 +118,11 @@ private volatile boolean suspending;
         sightings = shown;
     }
 
-    void showInterim(Outcome shown) { interim = Optional.of(shown); }
+    void showInterim(Outcome shown) {
+        interim = Optional.of(shown);
+    }
 
-void complete(Outcome answer, List<MarkingDiagram> lists) {
+    void complete(Outcome answer, List<MarkingDiagram> lists) {
         markings = lists;
         outcome.complete(answer);
     }

@@ -1,6 +1,5 @@
 package org.reachline.explore.node;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -169,9 +169,13 @@ public final class LocalExplorer implements AutoCloseable {
 
         @Override
         public List<Sighting> sightings() {
-            return exploration.sightings(); }
+            return exploration.sightings();
+        }
 
-@Override public Optional<Outcome> interim() { return exploration.interim(); }
+        @Override
+        public Optional<Outcome> interim() {
+            return exploration.interim();
+        }
 
         @Override
         public List<MarkingDiagram> markings() {

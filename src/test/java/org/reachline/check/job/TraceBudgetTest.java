@@ -1,23 +1,21 @@
 package org.reachline.check.job;
 
-import org.reachline.task.CheckOptions;
-import org.reachline.language.ParsedModel;
-import org.reachline.check.Expectations;
-import org.reachline.check.ScriptedRunner;
-import org.reachline.check.Job;
-import java.util.Random;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
-
+import org.reachline.check.Expectations;
+import org.reachline.check.Job;
+import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Source;
 import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.task.CheckOptions;
 import org.reachline.task.Outcome;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -61,10 +59,17 @@ final class TraceBudgetTest {
         ParsedModel parsed = parse(configurations);
         for (int seed = 0; seed < 12; seed++) {
             ScriptedRunner runner = new ScriptedRunner(new Random(seed).nextLong());
-            Job job = JobDriver.start(JobLabel.of("model", "job", Duration.ZERO), parsed, CheckOptions.DEFAULT, runner, Runnable::run, new TraceBudget(100));
+            Job job = JobDriver.start(
+                    JobLabel.of("model", "job", Duration.ZERO),
+                    parsed,
+                    CheckOptions.DEFAULT,
+                    runner,
+                    Runnable::run,
+                    new TraceBudget(100));
             runner.answerAll(_ -> true);
 
-            assertThat(Expectations.assertRight(job.result().resultNow(), parsed.model()).counterexamples())
+            assertThat(Expectations.assertRight(job.result().resultNow(), parsed.model())
+                            .counterexamples())
                     .extracting(found -> found.trace().size())
                     .containsExactly(lengths);
         }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
@@ -198,7 +197,8 @@ final class GraphReuseTest {
     void pathsThatTheKeptSearchLackedAreSoughtInEveryWay() {
         byte[] original = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
         Exploration search = explorer.start(original, CheckOptions.DEFAULT, 1);
-        Answer untraced = new Answer(withoutPaths(search.outcome().join(), Witness.Path.NOT_FOUND), Source.EXPLORED, List.of());
+        Answer untraced =
+                new Answer(withoutPaths(search.outcome().join(), Witness.Path.NOT_FOUND), Source.EXPLORED, List.of());
         try (StoredResults results = new StoredResults(store)) {
             new GraphReuse(results, memory, 0).keep(original, untraced, 0, search.markings());
         }
@@ -215,7 +215,8 @@ final class GraphReuseTest {
     void aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering() {
         keepGraphOf(countdown(""));
 
-        assertThat(plan(countdown("invariant calm : m.idle == 0"), memory).source()).isEqualTo(Source.STORED);
+        assertThat(plan(countdown("invariant calm : m.idle == 0"), memory).source())
+                .isEqualTo(Source.STORED);
     }
 
     @Test
@@ -228,13 +229,18 @@ final class GraphReuseTest {
         Answer alone = plan(countdown(far), memory);
 
         assertThat(beside.source()).isEqualTo(Source.STORED);
-        assertThat(beside.outcome().witnesses()).extracting(witness -> witness.moves().size()).containsExactlyInAnyOrder(120_000, 0, 0);
-        assertThat(alone.outcome().witnesses()).extracting(witness -> witness.moves().size()).containsExactlyInAnyOrder(140_000, 0);
+        assertThat(beside.outcome().witnesses())
+                .extracting(witness -> witness.moves().size())
+                .containsExactlyInAnyOrder(120_000, 0, 0);
+        assertThat(alone.outcome().witnesses())
+                .extracting(witness -> witness.moves().size())
+                .containsExactlyInAnyOrder(140_000, 0);
     }
 
     private static Task countdown(String invariants) {
         return Task.of(Models.parse(
-                "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }".formatted(invariants)));
+                "module M { place left = 260000, idle  transition take : left -> } configuration C { instance m : M %s }"
+                        .formatted(invariants)));
     }
 
     private void keepGraphOf(Task task) {

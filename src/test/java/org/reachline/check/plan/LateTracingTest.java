@@ -41,6 +41,8 @@ final class LateTracingTest {
         }
         memory.release(held);
 
-        assertThat(found.join()).extracting(Witness::path).containsExactly(Witness.Path.WHOLE, Witness.Path.CROWDED_OUT);
+        assertThat(found.join())
+                .extracting(Witness::path)
+                .containsExactly(Witness.Path.WHOLE, Witness.Path.CROWDED_OUT);
     }
 }

@@ -2,7 +2,6 @@ package org.reachline.cluster.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +11,6 @@ import org.reachline.check.Source;
 import org.reachline.model.Move;
 import org.reachline.task.Goal;
 import org.reachline.task.Outcome;
-import org.reachline.task.Share;
 import org.reachline.task.Task;
 import org.reachline.task.Witness;
 import org.reachline.testing.Models;
@@ -22,7 +20,8 @@ final class SightingsTest {
     @Test
     void anAnswerSoFarTravelsWithItsShortPathsAndOutlastsAnAttemptThatHasNone() {
         Outcome counted = PlainExplorer.explore(Task.of(Models.parse(Models.PUSHER)));
-        Outcome traced = new Outcome(true, counted.shares(), List.of(violation(0, 5), violation(1, 200_000)), counted.work());
+        Outcome traced =
+                new Outcome(true, counted.shares(), List.of(violation(0, 5), violation(1, 200_000)), counted.work());
         Sightings first = Sightings.of(List.of(), Optional.of(new Answer(traced, Source.EXPLORED, List.of())));
         Sightings restarted = Sightings.of(List.of(), Optional.empty());
 
@@ -30,7 +29,9 @@ final class SightingsTest {
 
         Outcome interim = received.unpackInterim().orElseThrow().outcome();
         assertThat(interim.shares()).isEqualTo(counted.shares());
-        assertThat(interim.witnesses()).extracting(witness -> witness.moves().size()).containsExactly(5, 0);
+        assertThat(interim.witnesses())
+                .extracting(witness -> witness.moves().size())
+                .containsExactly(5, 0);
     }
 
     private static Sightings sent(Sightings sightings) {
@@ -38,6 +39,9 @@ final class SightingsTest {
     }
 
     private static Witness violation(int invariant, int moves) {
-        return new Witness(new Goal(Goal.Kind.INVARIANT, 0, invariant), 0, Collections.nCopies(moves, new Move.Fire(0, List.of(0))));
+        return new Witness(
+                new Goal(Goal.Kind.INVARIANT, 0, invariant),
+                0,
+                Collections.nCopies(moves, new Move.Fire(0, List.of(0))));
     }
 }

@@ -96,6 +96,28 @@ public final class ExtremeModels {
                                 .collect(Collectors.joining("\n")));
     }
 
+    /** The line switches through configurations that hold nothing, and stays in the last. */
+    public static String emptyConfigurations(int switches) {
+        return """
+                module M { place a = 1, b  transition t : a[1, inf] -> b }
+                initial First  configuration First { instance m : M }  switch leave : First -> C0 when m.b
+                %s  %s
+                """.formatted(
+                        repeat(switches + 1, "configuration C# { }"),
+                        IntStream.range(0, switches)
+                                .mapToObj(from -> "switch s%1$d : C%1$d -> C%2$d".formatted(from, from + 1))
+                                .collect(Collectors.joining("\n")));
+    }
+
+    /** A belt runs empty beside a rack of marked places that nothing touches. */
+    public static String idlePlaces(int shelves, int steps) {
+        return """
+                module Belt { place left = %d  transition step : left[1, inf] -> }
+                module Shelf { %s }
+                configuration C { instance belt : Belt  %s }
+                """.formatted(steps, repeat(100, "place p# = 1"), repeat(shelves, "instance s# : Shelf"));
+    }
+
     /** Repeats a line, with each number from 0 in place of its {@code #}. */
     public static String repeat(int count, String line) {
         return IntStream.range(0, count)

@@ -50,7 +50,19 @@ class ExtremeJobsTest {
 
     @BeforeAll
     static void startNodes() throws Exception {
-        Run.launch(home, Main.launcher(), "cluster", "up", "--nodes", 2, "--threads", 1, "--memory", "200m", "--data", ".")
+        Run.launch(
+                        home,
+                        Main.launcher(),
+                        "cluster",
+                        "up",
+                        "--nodes",
+                        2,
+                        "--threads",
+                        1,
+                        "--memory",
+                        "200m",
+                        "--data",
+                        ".")
                 .expect(0);
         cluster = home.resolve("cluster.json");
         nodes = List.of(process("node-1"), process("node-2"));
@@ -106,7 +118,8 @@ class ExtremeJobsTest {
         for (String method : METHODS) {
             assertAgrees(result, here("check", model, "--json", "--method", method, limit(taken, random)));
             assertAgrees(result, onCluster("check", model, "--json", afresh(method), limit(taken, random)));
-            String job = onCluster("submit", model, afresh(method)).expect(0).out().strip();
+            String job =
+                    onCluster("submit", model, afresh(method)).expect(0).out().strip();
             Thread.sleep(partOf(taken, random));
             onCluster("cancel", job);
             assertAgrees(result, onCluster("result", "--wait", "--json", job));
@@ -203,7 +216,8 @@ class ExtremeJobsTest {
     }
 
     private static ProcessHandle process(String node) throws IOException {
-        return ProcessHandle.of(Long.parseLong(Files.readString(home.resolve("pids").resolve(node))))
+        return ProcessHandle.of(
+                        Long.parseLong(Files.readString(home.resolve("pids").resolve(node))))
                 .orElseThrow();
     }
 

@@ -23,6 +23,9 @@ suspicion takes one off the count, since it shows that nodes crash anyway. That 
 
 The first idea was to let a dying node say why. The kernel's killer and a crash of the JVM leave no word, so only the pattern of losses can tell.
 
+The table and the limits below were since replaced: see `bug-turns-machine-shutdown-stalls-job.md` and `bug-task-takes-the-majority.md`. The limits of 30 lost nodes and 60 broken attempts stay,
+each with a test that is expected to fail. So does that of a local check whose disk stands still (`LocalRunnerTest`).
+
 **Tests.** `CrashingNodesTest`.
 
 **Cost.** Innocent work that loses two nodes between two checkpoints leaves the members' cores unused until its next. If only members are left and one is down, it

@@ -1,5 +1,6 @@
 package org.reachline.check.local;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -204,6 +205,22 @@ final class LocalRunnerTest {
             TaskRun run = startNeeded(runner, 0);
             assertThatThrownBy(run.answer()::join).hasRootCauseMessage("no progress for 120 s while preparing");
             assertThatThrownBy(attempts.get(0).take().answer()::join).hasRootCauseMessage("cancelled");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a disk that stands still looks like a task that hangs", withExceptions = AssertionError.class)
+    void aTaskWhoseDiskStandsStillForMinutesStillGetsItsAnswer() throws InterruptedException {
+        stepMillis = 2_000;
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            FakeRun waiting = attempts.get(0).take();
+            while (!run.answer().isDone() && clockMillis.get() < 600_000) {
+                Thread.sleep(10);
+            }
+            answer(waiting, ANSWER);
+
+            assertThat(run.answer()).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(ANSWER);
         }
     }
 
